@@ -13,12 +13,12 @@ use zimra_protocol::{
     SatelliteId, SlotTable, WorkClass, WorkerAddress, codec,
 };
 use zimra_service::{
-    CallOptions, CellCall, CellReplica, CellReply, Host, KnownCells, Permit, WorkerCall,
-    WorkerReply,
+    CallOptions, CellCall, CellProgress, CellReplica, CellReply, Host, KnownCells, Permit,
+    WorkerCall, WorkerReply,
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use crate::directory::{DirectoryEntry, DirectoryKey};
+use crate::directory::{DirectoryEntry, DirectoryKey, ProgressRecorder};
 use crate::groups::Groups;
 use crate::ingress::scheduler::Scheduler;
 use crate::io::{JobFunction, JobResult};
@@ -36,6 +36,7 @@ pub(crate) struct WorkerHost {
     pub(crate) scheduler: Rc<Scheduler>,
     pub(crate) sender: Rc<CallSender>,
     pub(crate) creation: Rc<Creation>,
+    pub(crate) progress: Rc<ProgressRecorder>,
 }
 
 impl WorkerHost {
@@ -198,6 +199,15 @@ impl Host for WorkerHost {
 
     fn get_slots(&self) -> Arc<SlotTable> {
         self.worker.get_slots()
+    }
+
+    fn record_progress(&self, cell: CellId) -> HostFuture<()> {
+        let progress = self.progress.clone();
+        Box::pin(async move { progress.record_progress(cell).await })
+    }
+
+    fn peek_progress(&self, group: GroupId) -> Option<CellProgress> {
+        self.progress.peek_progress(group)
     }
 
     fn claim_handle(&self, handle: &str, account: AccountKey) -> HostFuture<AccountKey> {

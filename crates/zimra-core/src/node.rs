@@ -15,12 +15,14 @@ use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatu
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{
-    Error, GroupId, LogOperation, LogRecord, MonotonicTime, Now, SatelliteId, WorkerAddress,
+    Error, GroupId, LEASES_PER_RECOVERY, LogOperation, LogRecord, MonotonicTime, Now, SatelliteId,
+    WorkerAddress,
 };
 use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
 
+use crate::directory::ProgressRecorder;
 use crate::groups::Groups;
 use crate::host::WorkerHost;
 use crate::ingress::admission::MAX_STANDING_DELAY;
@@ -117,12 +119,15 @@ impl NodeCore {
             groups: groups.clone(),
             sender: sender.clone(),
         });
+        let progress =
+            Rc::new(ProgressRecorder::new(worker.clone(), groups.clone(), sender.clone()));
         let host = Rc::new(WorkerHost {
             worker: worker.clone(),
             groups: groups.clone(),
             scheduler: scheduler.clone(),
             sender: sender.clone(),
             creation: creation.clone(),
+            progress: progress.clone(),
         });
         let service = Service::new(host, address, cluster, schedule, shared);
         handlers.service.replace(Some(service.clone()));
@@ -140,6 +145,7 @@ impl NodeCore {
             groups: groups.clone(),
             sender: sender.clone(),
             creation,
+            progress,
             placer,
             link_probes: LinkProbes::new(
                 worker.clone(),
@@ -347,10 +353,10 @@ impl NodeCore {
             }
             Input::ClientClosed { connection } => self.clients.close_connection(connection),
             Input::Admin { id, request } => {
-                let (creation, service) = (self.leases.creation.clone(), self.service.clone());
+                let leases = self.leases.clone();
                 self.worker.spawn_task(Box::pin(async move {
-                    let result = execute_admin_request(&creation, &service, request).await;
-                    creation.worker.outgoing.borrow_mut().admin_replies.push((id, result));
+                    let result = execute_admin_request(&leases, request).await;
+                    leases.worker.outgoing.borrow_mut().admin_replies.push((id, result));
                 }))
             }
             Input::LogSynced { batch_number } => {
@@ -534,12 +540,8 @@ fn list_directory_groups(
         })
 }
 
-async fn execute_admin_request(
-    creation: &Creation,
-    service: &Service,
-    request: CoreRequest,
-) -> Result<(), Error> {
-    let Creation { worker, groups, .. } = creation;
+async fn execute_admin_request(leases: &Leases, request: CoreRequest) -> Result<(), Error> {
+    let Leases { worker, groups, creation, progress, service, .. } = leases;
     match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
@@ -548,7 +550,13 @@ async fn execute_admin_request(
             service.suspend_account(account, is_suspended, key).await
         }
         CoreRequest::ForceRecovery { group, previous_lease_number } => {
-            let first_lease_number = creation.claim_before_recovery(group).await?;
+            let mut first_lease_number = creation.claim_before_recovery(group).await?;
+            if let GroupId::Cell { .. } = group
+                && let Some(recorded) = progress.fetch_newest_copy(service, group).await
+            {
+                let lease_number = u64::from(recorded.recovery_count) * LEASES_PER_RECOVERY;
+                first_lease_number = first_lease_number.max(lease_number);
+            }
             let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
             engine.record_past_lease(now, group, previous_lease_number.max(first_lease_number));
             engine.force_recovery(now, group);

@@ -141,6 +141,8 @@ pub enum Event<M: StateMachine> {
     SuspicionChanged { satellite: SatelliteId },
     /// A candidate that no voter has refused gets no response from the voter on `satellite`.
     ElectionStalled { satellite: SatelliteId },
+    /// A recovery election waits for `Engine::handle_recorded_position`, and repeats this until then.
+    RecordedPositionRequired { group: GroupId },
     /// A checkpoint of `checkpoint_bytes` was received completely.
     ReplicaInstalled { group: GroupId, checkpoint_bytes: u64 },
     /// The engine no longer needs `state`, which may be too large to drop on a worker thread. The

@@ -97,6 +97,8 @@ impl CellCall {
             | Self::Publishing(
                 publishing::CellCall::FetchPosts(_) | publishing::CellCall::FetchParent(_),
             ) => ARCHIVE_ROUND_TRIP,
+            // The directory is as far away as the archive.
+            Self::Accounts(accounts::CellCall::CreateAccount(_)) => ARCHIVE_ROUND_TRIP,
             _ => Duration::ZERO,
         }
     }

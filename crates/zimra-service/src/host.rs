@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, JobPool, MonotonicTime, Now, Priority, SatelliteId, SlotTable,
-    WorkClass, WorkerAddress,
+    AccountKey, CellId, Error, GroupId, JobPool, MonotonicTime, Now, Priority, SatelliteId,
+    SlotTable, WorkClass, WorkerAddress,
 };
 use zimra_social::{CellState, Command, Outcome};
 
-use crate::{CellCall, CellReply, KnownCells, WorkerCall, WorkerReply};
+use crate::{CellCall, CellProgress, CellReply, KnownCells, WorkerCall, WorkerReply};
 
 /// The time in which a request ends. It leaves time for the ground link within the 2 s in
 /// which a write must be answered.
@@ -117,6 +117,13 @@ pub trait Host {
     fn get_slots(&self) -> Arc<SlotTable> {
         Arc::default()
     }
+
+    /// Resolves once the directory has accepted the present lease and accounts of the held `cell`.
+    /// No other history of the cell can then give out their indexes.
+    fn record_progress(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
+
+    /// Returns the progress of `group` in the local copy of its directory shard, if there is one.
+    fn peek_progress(&self, group: GroupId) -> Option<CellProgress>;
 
     /// Assigns a normalized `handle` to `account` unless it is taken, and returns its owner.
     fn claim_handle(

@@ -8,7 +8,8 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, GroupId, SatelliteId, WorkClass, WorkerAddress,
+    AccountKey, CellId, Error, ErrorCode, GroupId, LeaseNumber, SatelliteId, WorkClass,
+    WorkerAddress,
 };
 use zimra_social::define_requests;
 use zimra_social::publishing::{RecountPosts, build_post_finder};
@@ -54,9 +55,27 @@ impl KnownCells {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReplicas;
 
+/// What a cell has committed, as its directory shard records it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CellProgress {
+    /// The lease number of a committed entry.
+    pub lease_number: LeaseNumber,
+    /// The log index of that entry.
+    pub commit_index: u64,
+    /// The index of the next account after that entry.
+    pub next_account_index: u32,
+    /// The number of ranges of ids that the cell had skipped.
+    pub recovery_count: u8,
+}
+
+/// Returns the progress of this group in the called worker's copy of its directory shard, if it has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeekProgress(GroupId);
+
 define_requests! {
     Recovery: WorkerCall -> WorkerReply {
         ListReplicas -> KnownCells,
+        PeekProgress -> Option<CellProgress>,
     }
 }
 
@@ -92,11 +111,13 @@ pub(crate) fn handle_cell_call(
     }))
 }
 
-pub(crate) fn handle_worker_call(
-    service: &Service,
-    WorkerCall::ListReplicas(_): &WorkerCall,
-) -> WorkerReply {
-    WorkerReply::ListReplicas(service.host.list_replicas())
+pub(crate) fn handle_worker_call(service: &Service, call: &WorkerCall) -> WorkerReply {
+    match *call {
+        WorkerCall::ListReplicas(_) => WorkerReply::ListReplicas(service.host.list_replicas()),
+        WorkerCall::PeekProgress(PeekProgress(group)) => {
+            WorkerReply::PeekProgress(service.host.peek_progress(group))
+        }
+    }
 }
 
 /// What a recovery of a cell or of its archive leaves to do. Each is idempotent.
@@ -184,6 +205,16 @@ impl Service {
     /// Returns a page of the handles that the accounts of `cell` own. The first has `position` 0.
     pub async fn fetch_handles(&self, cell: CellId, position: u32) -> Result<HandlePage, Error> {
         self.call_cell(cell, ListHandles(position)).await
+    }
+
+    /// Returns the progress of `group` in the copy of its directory shard on `worker`, which may be stale.
+    pub async fn fetch_progress_copy(
+        &self,
+        worker: WorkerAddress,
+        group: GroupId,
+        options: CallOptions,
+    ) -> Result<Option<CellProgress>, Error> {
+        self.call_worker(worker, PeekProgress(group), options).await
     }
 
     /// Returns the replicas of all workers of `satellite`.

@@ -137,6 +137,11 @@ impl CellState {
         self.accounts.get_account_count()
     }
 
+    /// Returns the index that the next account gets.
+    pub fn get_next_account_index(&self) -> u32 {
+        self.accounts.get_next_index()
+    }
+
     /// Applies a decoded command.
     pub fn execute_command(&mut self, command: Command) -> Applied {
         let get_end = |state: &Self, class| state.outbox.get_queue(class).get_end_position();

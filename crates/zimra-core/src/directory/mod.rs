@@ -2,15 +2,17 @@
 //!
 //! Its shards are replication groups on fixed satellites. No send, post or feed load reads it.
 
+mod progress;
 mod registration;
 mod state;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use progress::ProgressRecorder;
 pub(crate) use registration::Registration;
 pub(crate) use state::{DirectoryEntry, DirectoryKey, DirectoryState};
 
-/// Returns the entry of `key`, after setting it to `claim` if it has none.
+/// Returns the entry of `key`, after setting it to `claim` if it has none, or a lower progress.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DirectoryCall {
     pub(crate) key: DirectoryKey,

@@ -1,4 +1,5 @@
-//! The replicated state of one directory shard. The entry of a cell or handle never changes.
+//! The replicated state of one directory shard. The entry of a cell or handle never changes, and a
+//! cell's progress never falls.
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -6,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, CellId, GroupId};
+use zimra_service::CellProgress;
 
 const CHUNK_ENTRY_COUNT: usize = 2048;
 
@@ -24,11 +26,16 @@ pub(crate) enum DirectoryKey {
     /// registration, unless that has found another owner.
     ProvisionalCell(CellId),
     ProvisionalHandle(Box<str>),
+    /// Exists, in the cell's shard, once a holder of this group has recorded its progress.
+    Progress(GroupId),
 }
 
 impl DirectoryKey {
     /// Returns the key's shard. The result decides where data is stored, so it never changes.
     pub(crate) fn select_shard(&self, shard_count: u16) -> u16 {
+        if let &Self::Progress(GroupId::Cell { cell, .. }) = self {
+            return Self::Cell(cell).select_shard(shard_count);
+        }
         let hash = u32::from_le_bytes(hash_value(self));
         (hash % u32::from(shard_count)) as u16
     }
@@ -41,9 +48,12 @@ pub(crate) enum DirectoryEntry {
     /// The owner of a handle.
     Account(AccountKey),
     /// Whether a forced recovery may have lost cells that are not registered again yet.
-    Registration { is_pending: bool },
+    Registration {
+        is_pending: bool,
+    },
     /// The number of forced recoveries of the shard, or of a lost cell.
     RecoveryCount(u8),
+    Progress(CellProgress),
 }
 
 #[derive(Default)]
@@ -74,6 +84,27 @@ impl DirectoryState {
         }
     }
 
+    pub(crate) fn get_progress(&self, group: GroupId) -> CellProgress {
+        match self.get_entry(&DirectoryKey::Progress(group)) {
+            Some(DirectoryEntry::Progress(progress)) => progress,
+            _ => CellProgress::default(),
+        }
+    }
+
+    /// Returns whether the claim of `entry` would change the entry of `key`.
+    pub(crate) fn accepts_claim(&self, key: &DirectoryKey, entry: DirectoryEntry) -> bool {
+        use DirectoryEntry::{Progress, RecoveryCount};
+        match (self.get_entry(key), entry) {
+            (None, _) => true,
+            (Some(RecoveryCount(recorded)), RecoveryCount(count)) => count > recorded,
+            // A later lease that lacks recorded accounts has lost them.
+            (Some(Progress(recorded)), Progress(progress)) => {
+                progress > recorded && progress.next_account_index >= recorded.next_account_index
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether a cell without an entry may exist.
     pub(crate) fn is_registration_pending(&self) -> bool {
         self.get_entry(&DirectoryKey::Registration)
@@ -84,6 +115,7 @@ impl DirectoryState {
     /// registration is going to restore.
     pub(crate) fn may_have_lost(&self, key: &DirectoryKey) -> bool {
         self.is_registration_pending()
+            && !matches!(key, DirectoryKey::Progress(_))
             && (matches!(key, DirectoryKey::Cell(_))
                 || self.get_entry(&DirectoryKey::RegisteredHandles).is_none())
     }
@@ -113,7 +145,7 @@ impl DirectoryState {
         let key = match key {
             Cell(cell) | ProvisionalCell(cell) => ProvisionalCell(cell),
             Handle(handle) | ProvisionalHandle(handle) => ProvisionalHandle(handle),
-            DirectoryKey::LostCell(_) => key,
+            DirectoryKey::LostCell(_) | DirectoryKey::Progress(_) => key,
             _ => return None,
         };
         Some(Self::encode_claim(&key, entry))
@@ -142,7 +174,7 @@ impl DirectoryState {
             let count = DirectoryEntry::RecoveryCount(self.count_recoveries().saturating_add(1));
             self.entries.insert(DirectoryKey::RecoveryCount, count);
         }
-        if matches!(entry, DirectoryEntry::RecoveryCount(count) if count > self.get_count(&key)) {
+        if self.accepts_claim(&key, entry) {
             self.entries.remove(&key);
         }
         let entry = *self.entries.entry(key).or_insert(entry);
@@ -229,6 +261,25 @@ mod tests {
                 state.apply_claim(&DirectoryState::encode_claim(&DirectoryKey::Registration, end));
                 assert_eq!(state.get_entry(&key), Some(expected));
             }
+        }
+    }
+
+    #[test]
+    fn progress_is_replaced_only_by_a_later_position_with_all_of_its_accounts() {
+        let group = GroupId::Cell { cell: CellId(1), attempt: 2 };
+        let mut state = DirectoryState::default();
+        for (lease_number, commit_index, next_account_index, is_accepted) in [
+            (5, 10, 3, true),
+            (4, 20, 9, false),
+            (6, 30, 2, false),
+            (5, 9, 3, false),
+            (6, 8, 3, true),
+        ] {
+            let progress =
+                CellProgress { lease_number, commit_index, next_account_index, recovery_count: 0 };
+            let (key, entry) = (DirectoryKey::Progress(group), DirectoryEntry::Progress(progress));
+            state.apply_claim(&DirectoryState::encode_claim(&key, entry));
+            assert_eq!(state.get_progress(group) == progress, is_accepted, "{progress:?}");
         }
     }
 

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use futures::future::{join, join4};
+use futures::future::{join, join5};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::admin::LeaseEvent;
@@ -14,7 +14,7 @@ use zimra_protocol::{CellId, GroupId, JobPool, LeaseNumber, Priority, SatelliteI
 use zimra_replication::{Event, ProposalId};
 use zimra_service::Service;
 
-use crate::directory::Registration;
+use crate::directory::{ProgressRecorder, Registration};
 use crate::group_state::{GroupOutput, GroupState};
 use crate::groups::Groups;
 use crate::io::{ConnectionId, Outputs};
@@ -43,6 +43,7 @@ pub(crate) struct Leases {
     pub(crate) groups: Rc<Groups>,
     pub(crate) sender: Rc<CallSender>,
     pub(crate) creation: Rc<Creation>,
+    pub(crate) progress: Rc<ProgressRecorder>,
     pub(crate) placer: Placer,
     pub(crate) link_probes: LinkProbes,
     pub(crate) service: Service,
@@ -143,6 +144,9 @@ impl Leases {
             Event::ElectionStalled { satellite } => {
                 RelayRoutes(&self.worker).relay_replication(satellite)
             }
+            Event::RecordedPositionRequired { group } => {
+                self.progress.start_position_read(&self.service, group)
+            }
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);
                 // If the pool is full, the state is dropped here instead.
@@ -236,7 +240,8 @@ impl Leases {
                     let placement = leases.placer.follow_schedule(group, cell, by_transfer);
                     let owner_checks = leases.link_probes.check_owners(group, cell);
                     let own_checks = leases.link_probes.request_own_checks(group);
-                    join4(placement, activation, owner_checks, own_checks).await;
+                    let record = Box::pin(leases.progress.record_lease(cell));
+                    join5(placement, activation, owner_checks, own_checks, record).await;
                 }
                 GroupId::Directory(shard) => {
                     let Self { worker, groups, service, placer, .. } = &*leases;
@@ -278,6 +283,7 @@ impl Leases {
 
     fn release_lease(&self, group: GroupId, by_transfer: bool) {
         self.groups.replica_changed.notify(usize::MAX);
+        self.progress.handle_lease_released(group);
         let mut replicas = self.groups.replicas.borrow_mut();
         for connection in
             self.held.borrow_mut().remove(&group).into_iter().flat_map(|it| it.watchers)

@@ -123,18 +123,23 @@ impl Handlers {
         call: &DirectoryCall,
     ) -> Result<DirectoryReply, Error> {
         let now = self.worker.get_time().monotonic;
-        let (existing, recovery_count) = match self.groups.engine.borrow().read_state(now, group) {
-            Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
-                None if state.may_have_lost(&call.key) => {
-                    let detail =
-                        "the directory shard has not registered its cells after a recovery";
-                    return Err(Error::new(ErrorCode::Unavailable, detail));
-                }
-                entry => (entry, state.count_skipped_ranges(&call.key)),
-            },
-            _ => return Err(ErrorCode::NotHolder.into()),
-        };
-        let (None, Some(claim)) = (existing, call.claim) else {
+        let (existing, claim, recovery_count) =
+            match self.groups.engine.borrow().read_state(now, group) {
+                Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
+                    None if state.may_have_lost(&call.key) => {
+                        let detail =
+                            "the directory shard has not registered its cells after a recovery";
+                        return Err(Error::new(ErrorCode::Unavailable, detail));
+                    }
+                    entry => {
+                        let claim =
+                            call.claim.filter(|&claim| state.accepts_claim(&call.key, claim));
+                        (entry, claim, state.count_skipped_ranges(&call.key))
+                    }
+                },
+                _ => return Err(ErrorCode::NotHolder.into()),
+            };
+        let Some(claim) = claim else {
             return Ok(DirectoryReply { entry: existing, recovery_count });
         };
         let command = DirectoryState::encode_claim(&call.key, claim);

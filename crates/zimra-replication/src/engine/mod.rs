@@ -3,6 +3,7 @@
 mod confirmation;
 mod dispatch;
 mod prefetch;
+mod recorded_position;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};

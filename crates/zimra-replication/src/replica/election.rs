@@ -11,7 +11,8 @@
 //!   bound follower refuses too, so no lease survives. The winner's first entry makes the
 //!   responding replicas the voters. Every surviving old voter is among them, so old and new
 //!   quorums intersect.
-//!   The candidate first asks other satellites for a newer membership: `witnesses.rs`.
+//!   The candidate first asks other satellites for a newer membership: `witnesses.rs`. Its log must
+//!   also reach the position that is recorded outside the group: `recorded_position.rs`.
 //!   A retired satellite counts as one that grants from an empty disk.
 //!
 //! A voter's vote waits for no sync, so that a slow disk does not prolong a failover. A voter never
@@ -56,14 +57,14 @@ pub(super) struct Election {
     is_campaigning: bool,
     /// Whether this replica has deferred to another candidate since it last requested votes.
     has_yielded: bool,
-    pre_votes: Ballot,
+    pub(super) pre_votes: Ballot,
     /// The votes for this replica in the current term, if it is a candidate in that term.
     votes: Option<Ballot>,
     /// The newest history in any response. Its satellites are asked too, so that a replica that
     /// missed its retirement follows the group until it finds proof of it.
     newest_history: History,
     /// The other satellites, once a recovery needs their answers.
-    witnesses: Option<Witnesses>,
+    pub(super) witnesses: Option<Witnesses>,
     /// When a forced recovery takes effect, unless a replica objects first.
     force_at: Option<MonotonicTime>,
 }
@@ -81,6 +82,13 @@ impl Election {
             witnesses: None,
             force_at: None,
         })
+    }
+
+    /// Starts the next attempt now, unless another candidate has priority.
+    pub(super) fn hasten_campaign<M: StateMachine>(&mut self, context: &Context<M>) {
+        if self.is_campaigning {
+            self.next_attempt_at = context.now;
+        }
     }
 
     /// Waits long enough for a vote in progress to finish over the longest route.
@@ -307,6 +315,7 @@ impl<M: StateMachine> Replica<M> {
         };
         let is_current = matches!(result, ElectionResult::Quorum)
             || (election.newest_history.is_covered_by(self.log.get_last())
+                && self.has_recorded_position(context)
                 && self.select_witness_quorum(context, ballot).is_none_or(is_confirmed));
         (is_current && !self.has_missed_forced_recovery(ballot)).then_some(result)
     }
@@ -449,6 +458,9 @@ impl<M: StateMachine> Replica<M> {
                 let witnesses = self.list_unanswered_witnesses();
                 let batch_number = self.storage.term_batch_number;
                 self.send_vote_requests(context, batch_number, VoteKind::PreVote, &witnesses);
+            }
+            if may_proceed {
+                self.request_recorded_position(context);
             }
             if may_proceed
                 && let RoleState::Leaderless(election) = &self.role

@@ -14,6 +14,7 @@ mod placement;
 mod prefetch;
 mod progress;
 mod quorum_choice;
+mod recorded_position;
 mod resignation;
 mod send_window;
 mod storage;
@@ -280,7 +281,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns the position of `get_history`.
-    fn get_committed_position(&self) -> Position {
+    pub(crate) fn get_committed_position(&self) -> Position {
         if self.state.is_none() { self.previous_history.get_position() } else { self.commit }
     }
 

@@ -22,6 +22,7 @@ use std::collections::BTreeSet;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use crate::context::Context;
+use crate::log::Position;
 use crate::membership::{Membership, Satellites};
 
 const MAX_WITNESS_COUNT: usize = 128;
@@ -44,6 +45,8 @@ pub(super) struct Witnesses {
     unanswered: BTreeSet<SatelliteId>,
     started_at: MonotonicTime,
     slot_digest: u64,
+    /// The answer of the engine's owner, which expires with those of the satellites.
+    pub(super) recorded_position: Option<Position>,
 }
 
 impl Witnesses {
@@ -74,6 +77,7 @@ impl Witnesses {
             unanswered,
             started_at: context.now,
             slot_digest: context.slots.get_digest(),
+            recorded_position: None,
         }
     }
 

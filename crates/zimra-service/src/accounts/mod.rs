@@ -90,7 +90,7 @@ pub(crate) async fn handle_cell_call(
     let read_cell = || service.host.read_cell(cell);
     Ok(match call {
         CellCall::CreateAccount(command) => {
-            CellReply::CreateAccount(service.propose_command(cell, command.clone()).await?)
+            CellReply::CreateAccount(sessions::create_account(service, cell, command).await?)
         }
         CellCall::CommitSignIn(call) => {
             CellReply::CommitSignIn(sessions::commit_sign_in(service, cell, call).await?)

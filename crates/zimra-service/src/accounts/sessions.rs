@@ -81,6 +81,19 @@ pub(super) async fn sign_up(
     open_session(service, source, account, create_check(service, Some(hash.salt)), hash).await
 }
 
+/// Runs on the holder of `cell`, and returns an index that no lost account has had.
+pub(super) async fn create_account(
+    service: &Service,
+    cell: CellId,
+    command: &CreateAccount,
+) -> Result<u32, Error> {
+    // New accounts would hide from the directory that the cell has lost others.
+    service.host.record_progress(cell).await?;
+    let index = service.propose_command(cell, command.clone()).await?;
+    service.host.record_progress(cell).await?;
+    Ok(index)
+}
+
 /// Returns the home cell of an account that signs up at the coordinates.
 pub(super) fn select_home_cell(
     service: &Service,

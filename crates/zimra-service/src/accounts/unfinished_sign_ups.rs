@@ -21,7 +21,11 @@ pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
         Some((AccountKey { cell: state.cell, index }, state.accounts.get(index)?.handle.clone()))
     }));
     if !sign_ups.is_empty() {
+        let cell = state.cell;
         service.spawn_task(async move |service| {
+            if service.host.record_progress(cell).await.is_err() {
+                return;
+            }
             let finish = async |(account, handle): (_, Box<str>)| {
                 drop(finish_sign_up(&service, account, &handle).await);
             };

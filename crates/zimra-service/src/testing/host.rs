@@ -179,6 +179,14 @@ impl Host for TestHost {
         unreachable!("only the node core registers cells")
     }
 
+    fn record_progress(&self, _: CellId) -> Pending<()> {
+        ready(Ok(())).boxed_local()
+    }
+
+    fn peek_progress(&self, _: zimra_protocol::GroupId) -> Option<crate::CellProgress> {
+        unreachable!("only the node core recovers cells")
+    }
+
     fn claim_handle(&self, handle: &str, account: AccountKey) -> Pending<AccountKey> {
         let owner = *self.world.handles.borrow_mut().entry(handle.to_owned()).or_insert(account);
         self.world.sleep_for(COMMIT_DELAY).map(move |()| Ok(owner)).boxed_local()

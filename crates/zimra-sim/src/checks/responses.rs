@@ -31,8 +31,12 @@ pub(crate) struct Attempt {
     pub(crate) has_timed_out: bool,
 }
 
-/// The account that each lowercase handle has named.
-pub(super) type Handles = FxHashMap<String, AccountId>;
+/// The account that each lowercase handle has named, and the reverse.
+#[derive(Default)]
+pub(super) struct Handles {
+    accounts: FxHashMap<String, AccountId>,
+    handles: FxHashMap<AccountId, String>,
+}
 
 /// The first final result of each key of a request with a password. A sign-in's has its token.
 pub(super) type PasswordResults = FxHashMap<IdempotencyKey, Result<Option<Token>, ErrorCode>>;
@@ -141,7 +145,9 @@ impl Checks {
                 Some(Ok(Response::Credentials(credentials))),
             ) => {
                 let handle = handle.to_lowercase();
-                check_unique(&mut self.handles, handle, credentials.account_id, "accounts")
+                let Handles { accounts, handles } = &mut self.handles;
+                check_unique(handles, credentials.account_id, handle.clone(), "handles")?;
+                check_unique(accounts, handle, credentials.account_id, "accounts")
             }
             _ => Ok(()),
         }

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Condition};
 const CUTOFF_DURATION: Duration = Duration::from_secs(10);
 const LOSS_DURATION: Duration = Duration::from_secs(600);
 
-fn find_cell(cluster: &Cluster) -> (WorkerAddress, GroupId) {
+pub(super) fn find_cell(cluster: &Cluster) -> (WorkerAddress, GroupId) {
     let mut cells = cluster.list_cores().filter_map(|(address, core)| {
         let group = core.list_groups().into_iter().find(|it| matches!(it, GroupId::Cell { .. }))?;
         (core.get_group_status(group)?.role == Role::Holder).then_some((address, group))
@@ -23,7 +23,7 @@ fn find_cell(cluster: &Cluster) -> (WorkerAddress, GroupId) {
     cells.next().unwrap()
 }
 
-fn list_replicas(cluster: &Cluster, group: GroupId) -> Vec<SatelliteId> {
+pub(super) fn list_replicas(cluster: &Cluster, group: GroupId) -> Vec<SatelliteId> {
     let cores = cluster.list_cores().filter(|(_, core)| core.get_group_status(group).is_some());
     cores.map(|(address, _)| address.satellite).collect()
 }
@@ -36,7 +36,7 @@ fn cut_links(cluster: &mut Cluster, satellite: SatelliteId) {
     }
 }
 
-fn build_post(text: &str) -> PostRequest {
+pub(super) fn build_post(text: &str) -> PostRequest {
     PostRequest::CreatePost { text: text.into(), reply_to: None }
 }
 

@@ -15,6 +15,7 @@ mod large_groups;
 mod large_hosts;
 mod requests;
 mod restarts;
+mod rollbacks;
 mod stopped_clocks;
 mod throttled_links;
 

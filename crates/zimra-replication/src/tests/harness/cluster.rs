@@ -367,7 +367,7 @@ impl Cluster {
             Event::Readable { .. } => self.nodes[node].is_readable_owed = false,
             Event::ReplicaInstalled { .. } => self.statistics.installation_count += 1,
             Event::SuspicionChanged { .. } => self.statistics.suspicion_change_count += 1,
-            Event::ElectionStalled { .. } => {}
+            Event::ElectionStalled { .. } | Event::RecordedPositionRequired { .. } => {}
             Event::HolderChanged { .. }
             | Event::MembershipChanged { .. }
             | Event::ReplicaRemoved { .. } => {

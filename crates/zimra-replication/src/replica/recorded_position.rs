@@ -1,0 +1,55 @@
+//! Compares the log of a recovery election with a position that is recorded outside the group.
+//!
+//! If every satellite that has had a later entry is lost, old disks of the voters look like good
+//! ones, and no witness contradicts them. The engine's owner therefore records committed positions
+//! elsewhere. The winner of an election has every committed entry, so a log that ends before such a
+//! position shows a loss. The group then stays unavailable until a newer replica returns, or an
+//! operator forces a recovery.
+
+use zimra_protocol::{GroupId, StateMachine};
+
+use super::ballot::ElectionResult;
+use super::{Replica, RoleState};
+use crate::Event;
+use crate::context::Context;
+use crate::log::Position;
+
+impl<M: StateMachine> Replica<M> {
+    fn is_position_recorded(&self, context: &Context<M>) -> bool {
+        context.records_cell_positions && matches!(self.group, GroupId::Cell { .. })
+    }
+
+    /// Asks the engine's owner for the recorded position if the pre-votes permit a recovery.
+    pub(super) fn request_recorded_position(&self, context: &mut Context<M>) {
+        if let RoleState::Leaderless(election) = &self.role
+            && self.is_position_recorded(context)
+            && election.witnesses.as_ref().is_some_and(|it| it.recorded_position.is_none())
+            && let Some(ElectionResult::Recovery(_)) =
+                election.pre_votes.count_votes(&self.log, self.member)
+        {
+            context.emit(Event::RecordedPositionRequired { group: self.group });
+        }
+    }
+
+    pub(crate) fn handle_recorded_position(&mut self, context: &Context<M>, position: Position) {
+        let (group, last) = (self.group, self.log.get_last());
+        let RoleState::Leaderless(election) = &mut self.role else { return };
+        let Some(witnesses) = &mut election.witnesses else { return };
+        witnesses.recorded_position = witnesses.recorded_position.max(Some(position));
+        if position > last {
+            tracing::error!(
+                ?group,
+                "the log ends at {last:?}, but {position:?} was committed: start a satellite with a \
+                 newer replica, or run `zimra recover`"
+            );
+        } else {
+            election.hasten_campaign(context);
+        }
+    }
+
+    pub(super) fn has_recorded_position(&self, context: &Context<M>) -> bool {
+        let RoleState::Leaderless(election) = &self.role else { return false };
+        let position = election.witnesses.as_ref().and_then(|it| it.recorded_position);
+        !self.is_position_recorded(context) || position.is_some_and(|it| it <= self.log.get_last())
+    }
+}

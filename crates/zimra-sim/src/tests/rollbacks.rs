@@ -1,0 +1,199 @@
+//! Cells whose newest replicas are all lost, while the directory has their progress.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zimra_config::ClusterConfig;
+use zimra_protocol::admin::CoreRequest;
+use zimra_protocol::api::{AccountRequest, Response};
+use zimra_protocol::{AccountId, GroupId, PostId, SatelliteId, Token, WorkerAddress};
+
+use super::failover::{run_for, start_cluster_with};
+use super::forced_recovery::{build_post, find_cell, list_replicas};
+use super::requests::{build_sign_up_request, send_request, sign_up};
+use crate::cluster::{Cluster, Condition};
+
+const DIRECTORY: GroupId = GroupId::Directory(0);
+const LATITUDE: f64 = 6.5;
+const RESTART_DURATION: Duration = Duration::from_millis(100);
+/// Long enough for any election, and for the record of its lease.
+const ELECTION_DURATION: Duration = Duration::from_secs(8);
+
+/// The length of each satellite's log.
+type Backup = Vec<(SatelliteId, usize)>;
+
+/// A cluster with one cell, which fails the test when it gives out an id twice.
+struct Fixture {
+    cluster: Cluster,
+    longitude: f64,
+    group: GroupId,
+    /// The voters of the directory.
+    directory: Vec<SatelliteId>,
+    token: Option<Token>,
+    account_ids: BTreeSet<AccountId>,
+    post_ids: BTreeSet<PostId>,
+    sign_up_count: usize,
+}
+
+impl Fixture {
+    /// Selects a cell that has no satellite in common with the directory.
+    fn new() -> Self {
+        let mut fixtures = (0..12).map(|index| Self::from_longitude(f64::from(index) * 15.0));
+        let is_disjoint = |it: &Self| {
+            list_replicas(&it.cluster, it.group).iter().all(|id| !it.directory.contains(id))
+        };
+        fixtures.find(is_disjoint).unwrap()
+    }
+
+    fn from_longitude(longitude: f64) -> Self {
+        let config =
+            ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
+        let mut cluster = start_cluster_with(config);
+        let token = Some(sign_up(&mut cluster, "first", LATITUDE, longitude).token);
+        run_for(&mut cluster, Duration::from_secs(2));
+        let group = find_cell(&cluster).1;
+        let directory = list_replicas(&cluster, DIRECTORY);
+        let (account_ids, post_ids) = Default::default();
+        Self {
+            cluster,
+            longitude,
+            group,
+            directory,
+            token,
+            account_ids,
+            post_ids,
+            sign_up_count: 0,
+        }
+    }
+
+    /// Returns a running satellite without a replica.
+    fn select_entry_satellite(&self) -> SatelliteId {
+        let replicas = list_replicas(&self.cluster, self.group);
+        let satellites = self.cluster.schedule.get_constellation().list_satellites();
+        let mut satellites = satellites.filter(|it| !self.directory.contains(it));
+        satellites.find(|it| !replicas.contains(it)).unwrap()
+    }
+
+    /// Returns whether the cell has created an account.
+    fn try_sign_up(&mut self) -> bool {
+        self.sign_up_count += 1;
+        let request =
+            build_sign_up_request(&format!("user{}", self.sign_up_count), LATITUDE, self.longitude);
+        let satellite = self.select_entry_satellite();
+        let result = send_request(&mut self.cluster, satellite, None, request);
+        let Ok(Response::Credentials(credentials)) = result else { return false };
+        assert!(self.account_ids.insert(credentials.account_id), "the id names two accounts");
+        true
+    }
+
+    /// Returns whether the cell has stored a post.
+    fn try_post(&mut self) -> bool {
+        let satellite = self.select_entry_satellite();
+        let result = send_request(&mut self.cluster, satellite, self.token, build_post("text"));
+        let Ok(Response::Post(post, _)) = result else { return false };
+        assert!(self.post_ids.insert(post.decode().unwrap().post_id), "the id names two posts");
+        true
+    }
+
+    fn take_backup(&mut self, satellites: Vec<SatelliteId>) -> Backup {
+        let get_length = |id| (id, self.cluster.get_satellite(id).log.count_entries());
+        satellites.into_iter().map(get_length).collect()
+    }
+
+    /// Restarts the satellites of `backup` on their old disks, after `downtime`.
+    fn restore_backup(&mut self, backup: &[(SatelliteId, usize)], downtime: Duration) {
+        for &(id, entry_count) in backup {
+            self.cluster.add_condition(id, Condition::Stopped, downtime);
+            self.cluster.get_satellite(id).log.truncate_entries(entry_count);
+        }
+    }
+
+    /// Returns the disks of all satellites but those of the directory, so that no tombstone outlasts them.
+    fn back_up_cell(&mut self) -> Backup {
+        let satellites = self.cluster.schedule.get_constellation().list_satellites();
+        let satellites = satellites.filter(|it| !self.directory.contains(it)).collect();
+        self.take_backup(satellites)
+    }
+
+    fn roll_back_cell(&mut self, backup: &Backup) {
+        self.restore_backup(backup, RESTART_DURATION);
+        run_for(&mut self.cluster, ELECTION_DURATION);
+    }
+
+    fn force_recovery(&mut self) {
+        let satellite = list_replicas(&self.cluster, self.group)[0];
+        let request = CoreRequest::ForceRecovery { group: self.group, previous_lease_number: 0 };
+        let _reply =
+            self.cluster.send_admin_request(WorkerAddress { satellite, worker: 0 }, request);
+        run_for(&mut self.cluster, ELECTION_DURATION);
+    }
+}
+
+#[test]
+fn cell_on_old_disks_that_lack_an_account_waits_for_a_forced_recovery() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    assert!(fixture.try_post() && fixture.try_sign_up());
+    fixture.roll_back_cell(&backup);
+    assert!(!fixture.try_sign_up() && !fixture.try_post());
+    fixture.force_recovery();
+    assert!(fixture.try_sign_up() && fixture.try_post());
+}
+
+#[test]
+fn cell_on_old_disks_that_lack_a_lease_waits_for_a_forced_recovery() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    assert!(fixture.try_post());
+    let holder = find_cell(&fixture.cluster).0.satellite;
+    fixture.cluster.add_condition(holder, Condition::Stopped, RESTART_DURATION);
+    run_for(&mut fixture.cluster, ELECTION_DURATION);
+    fixture.roll_back_cell(&backup);
+    assert!(!fixture.try_post());
+    fixture.force_recovery();
+    assert!(fixture.try_post());
+}
+
+/// The rollback also removes the first recovery from the arbiters.
+#[test]
+fn forced_recovery_learns_of_the_previous_one_from_the_directory() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    assert!(fixture.try_sign_up());
+    for _ in 0..2 {
+        fixture.roll_back_cell(&backup);
+        fixture.force_recovery();
+        assert!(fixture.try_post() && fixture.try_sign_up());
+    }
+}
+
+/// The election asks a copy of the directory that lacks the account, while the others are down.
+#[test]
+fn cell_that_serves_from_old_disks_skips_the_accounts_that_the_directory_records() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    let directory = fixture.directory.clone();
+    let stale_copy = fixture.take_backup(directory[..1].to_vec());
+    assert!(fixture.try_sign_up());
+    fixture.restore_backup(&stale_copy, RESTART_DURATION);
+    for &id in &directory[1..] {
+        fixture.cluster.add_condition(id, Condition::Stopped, 2 * ELECTION_DURATION);
+    }
+    fixture.roll_back_cell(&backup);
+    assert!(fixture.try_post() && !fixture.try_sign_up());
+    run_for(&mut fixture.cluster, ELECTION_DURATION);
+    assert!((0..5).any(|_| fixture.try_sign_up()));
+}
+
+#[test]
+fn restarted_cell_serves_its_sessions_while_its_directory_shard_has_no_holder() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    for &id in &fixture.directory[1..] {
+        fixture.cluster.add_condition(id, Condition::Stopped, 2 * ELECTION_DURATION);
+    }
+    fixture.roll_back_cell(&backup);
+    let request = AccountRequest::GetProfile { account_id: None };
+    let satellite = find_cell(&fixture.cluster).0.satellite;
+    assert!(send_request(&mut fixture.cluster, satellite, fixture.token, request).is_ok());
+}
