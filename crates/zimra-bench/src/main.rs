@@ -1,6 +1,6 @@
 //! `zimra-bench`: the load generator, fault injector and history checker.
 //!
-//! A [`scenario`] defines a [`population`], which [`preload`] imports into a cluster. [`generator`]
+//! A [`scenario`] defines a [`population`], which [`preload`] puts into a cluster. [`generator`]
 //! processes then run the load through the Rust client while [`faults`] are injected and a
 //! [`monitor`] polls the satellites. Last, the history is checked and a [`report`] is built.
 //! Several machines can share a run, as its [`parts`].
@@ -61,6 +61,8 @@ struct Arguments {
 enum Command {
     /// Start or join a cluster, run a scenario on it, and check the history
     Run(run::Arguments),
+    /// Write a scenario's population to the satellites of one host, before its first `zimra up`
+    Preload(preload::Arguments),
     /// Check a recorded history
     Check {
         /// The history, or all parts of it
@@ -77,6 +79,12 @@ enum Command {
     /// Run one generator, for `run`
     #[command(hide = true)]
     Generate,
+    /// Preload a new cluster, for `run`
+    #[command(hide = true)]
+    PreloadPlan,
+    /// Report that a run was killed, for `run`
+    #[command(hide = true)]
+    Watch { directory: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -85,6 +93,9 @@ fn main() -> ExitCode {
     let options = CheckOptions { clock_allowance, ..CheckOptions::default() };
     let result = match command {
         Command::Run(arguments) => arguments.run_scenario(options),
+        Command::Preload(arguments) => arguments.preload_host().map(|()| Outcome::Passed),
+        Command::PreloadPlan => preload::serve_parent().map(|()| Outcome::Passed),
+        Command::Watch { directory } => run::watch_parent(&directory).map(|()| Outcome::Passed),
         Command::Check { history, lag_limit_s } => {
             let lag_limit = Duration::from_secs(lag_limit_s.into());
             check_history(&history, CheckOptions { lag_limit, ..options })

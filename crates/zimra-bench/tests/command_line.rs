@@ -1,12 +1,14 @@
 //! Runs the tool on real satellite processes. It needs the `zimra` binary, which
 //! `cargo test --workspace` builds.
 
+#[path = "support/ports.rs"]
+mod ports;
+
 use std::fs::{self, File};
-use std::io::{BufReader, BufWriter, Read};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, BufWriter, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
@@ -14,21 +16,15 @@ use zimra_admin::{Cluster, Launcher};
 use zimra_config::ClusterConfig;
 use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
 
-/// The satellites of the `dev` profile, and one port that marks the range as reserved.
-const PORT_COUNT: u16 = 33;
-
-/// Returns a listener that reserves the ports above its own, which are free.
-fn reserve_ports() -> TcpListener {
-    let bind_port = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-    let mut ranges = (30_000..32_000).step_by(PORT_COUNT.into()).map(|it| it..it + PORT_COUNT);
-    let listeners = ranges.find_map(|range| range.map(bind_port).collect::<Option<Vec<_>>>());
-    listeners.expect("no free range of ports").swap_remove(0)
-}
+use crate::ports::reserve_ports;
 
 fn start_cluster(directory: &Path, config: ClusterConfig) -> Launcher {
-    let cluster = Cluster::create(directory, config).unwrap();
+    start_host(&Cluster::create(directory, config).unwrap(), 0)
+}
+
+fn start_host(cluster: &Cluster, host: usize) -> Launcher {
     let executable = Path::new(env!("CARGO_BIN_EXE_zimra-bench")).with_file_name("zimra");
-    Launcher::start(&cluster, 0, &executable).unwrap()
+    Launcher::start(cluster, host, &executable).unwrap()
 }
 
 /// Runs the tool in `directory`, and returns its exit code and output.
@@ -148,6 +144,55 @@ fn interrupt_ends_a_run_that_is_processing_its_history() {
     child.kill().unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(1));
     assert_eq!(directory.join("temporary").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn killed_run_is_reported_and_its_files_are_removed() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
+    command.args(["run", "tests/smoke.toml", "--base-port", &port.to_string(), "--temp-dir"]);
+    let mut child = command.arg(directory).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("waiting for the cluster")));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(lines.any(|line| line.contains("error: the run was killed")));
+    assert_eq!(directory.read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn run_joins_hosts_that_were_preloaded_separately() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, base_port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let hosts = Vec::from_iter((1..=3).map(|number| format!("127.0.0.{number}")));
+    let config = ClusterConfig { base_port, hosts, time_scale: 2.0, ..ClusterConfig::load_dev() };
+    let cluster = Cluster::create(&directory.join("operator"), config).unwrap();
+    // The cells have moved on by several tenures when the hosts start.
+    let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs() - 20;
+    // The final reads do not cover the preloaded messages of a hot group.
+    let scenario = "smoke.toml --set population.hot_groups=[]";
+    let preload_host = |(host, name): (usize, &String)| {
+        let copy = cluster.copy_to(&directory.join(name)).unwrap();
+        let arguments = format!("preload {scenario} --data-dir {name} --host {name}");
+        assert_command(directory, &arguments, 1, "--start-time are required");
+        let arguments = format!("{arguments} --start-time {start_time}");
+        assert_command(directory, &arguments, 0, "preloading");
+        assert_command(directory, &arguments, 1, "cannot preload a cluster that has data");
+        (copy, host)
+    };
+    let copies = Vec::from_iter(cluster.config.hosts.iter().enumerate().map(preload_host));
+    let _launchers = Vec::from_iter(copies.iter().map(|(copy, host)| start_host(copy, *host)));
+
+    let arguments =
+        &format!("run {scenario} --join operator --set read_back_preload=true --report report");
+    assert_command(directory, &format!("{arguments} --set seed=2"), 1, "has other cells");
+    assert_scenario_passes(directory, arguments);
+    let report = fs::read(directory.join("report")).unwrap();
+    let metrics = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["metrics"];
+    assert!(metrics["read_back.preload.total"].as_f64() > Some(5000.0));
+    assert_eq!(metrics["read_back.preload.missing"].as_f64(), Some(0.0));
+    assert_command(directory, arguments, 1, "needs an unused cluster");
 }
 
 /// The parts join through a directory without a launcher, so a satellite must relay the kill.

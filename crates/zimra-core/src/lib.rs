@@ -16,6 +16,7 @@
 //! | `rpc` | The two sides of calls between workers |
 //! | `placement` | The life of a group and of its leases |
 //! | `directory` | The state of a directory shard |
+//! | `image` | Replicas that are built offline |
 //! | `host` | The service's view of the worker |
 //!
 //! Equal inputs, times and seed give equal outputs.
@@ -24,6 +25,7 @@ mod directory;
 mod group_state;
 mod groups;
 mod host;
+mod image;
 mod ingress;
 mod io;
 #[cfg(test)]
@@ -38,6 +40,7 @@ mod status;
 mod timers;
 mod worker;
 
+pub use image::ReplicaImage;
 pub use ingress::admission::BURST_DURATION;
 pub use ingress::slowdown::{Slowdown, SlowdownMeter, ThreadTimes};
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};

@@ -7,10 +7,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-
-use crate::satellite::ARCHIVE_DIRECTORY;
-
 use zimra_core::ThreadTimes;
+use zimra_storage::ARCHIVE_DIRECTORY;
 
 /// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
 pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {

@@ -10,7 +10,9 @@ use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress, WorkerLayout};
-use zimra_storage::{ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent};
+use zimra_storage::{
+    ARCHIVE_DIRECTORY, ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent,
+};
 use zimra_transport::{Credential, Network, Role};
 
 use crate::admin;
@@ -25,8 +27,6 @@ use crate::sync_progress::SyncProgress;
 use crate::threads::Threads;
 use crate::worker::{self, Worker};
 
-/// The subdirectory of a satellite's disk that holds its archive store.
-pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
 pub(crate) const NO_EVENT_LOOP: &str = "cannot create the event loop";
 /// The disk is verified about as often as the archive is audited: at this multiple of
 /// `archive_tail_age_s`, within the bounds below.

@@ -2,7 +2,7 @@
 //!
 //! An import sends nothing between cells, so the importer supplies both sides of every relation.
 //! It chooses account indexes, densely from 0 in each cell, and imports a cell's accounts in
-//! ascending order before its conversations. Importing an item again changes nothing.
+//! ascending order, each before its conversations. Importing an item again changes nothing.
 
 use serde::{Deserialize, Serialize};
 

@@ -25,6 +25,7 @@ mod defects;
 mod disk;
 mod engine;
 mod heartbeat_grid;
+mod image;
 mod lease_grants;
 mod log;
 mod membership;
@@ -49,4 +50,5 @@ pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;
 pub use engine::Engine;
+pub use image::encode_replica_image;
 pub use record::has_log_entries;

@@ -39,7 +39,8 @@ mod testing;
 mod validation;
 
 pub use archive::{
-    MemoryStore, is_archive_monitor, select_archive_shard, select_first_archive_shard,
+    MemoryStore, PartitionImage, is_archive_monitor, select_archive_shard,
+    select_first_archive_shard,
 };
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};

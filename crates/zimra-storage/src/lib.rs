@@ -13,11 +13,11 @@ mod slots;
 mod verification;
 mod wal;
 
-pub use archive::{ArchiveFault, ArchiveStore};
+pub use archive::{ARCHIVE_DIRECTORY, ArchiveFault, ArchiveLoader, ArchiveStore};
 pub use directory::{SatelliteDirectory, create_directory, create_directory_with_mode};
 pub use error::StorageError;
 pub use slots::{load_slots, store_slots};
-pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent};
+pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent, WalLoader};
 
 /// The version of a satellite's directory. Each version can read the records of all earlier ones.
 pub const FORMAT_VERSION: u32 = 6;

@@ -26,7 +26,7 @@ use crate::clock;
 use crate::cluster::wait_until_healthy;
 use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::derive_token;
-use crate::preload::{BatchSender, ImportClient};
+use crate::preload::{BatchBuilder, ImportClient};
 
 pub(super) async fn measure_cluster(
     trial: &Trial<'_>,
@@ -68,17 +68,16 @@ impl Accounts {
         workload: &Workload,
         cell_index: usize,
     ) -> Result<()> {
-        let client = ImportClient::new(&local.admin);
-        let mut sender =
-            BatchSender::new(&client, self.layout.cells[cell_index], clock::get_time());
+        let mut builder = BatchBuilder::new(clock::get_time());
         for key in self.layout.list_numbers(cell_index, workload.key_count) {
             let mut account = local.build_account(self.layout.get_account(key));
             if workload.operation == Operation::Page {
                 self.add_feed(workload, key, &mut account);
             }
-            sender.push_account(account).await?;
+            builder.push_account(account);
         }
-        sender.finish_import().await
+        let cell = self.layout.cells[cell_index];
+        ImportClient::new(&local.admin).import_batches(cell, builder.into_batches()).await
     }
 
     fn add_feed(&self, workload: &Workload, key: u32, account: &mut ImportedAccount) {

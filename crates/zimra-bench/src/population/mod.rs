@@ -16,6 +16,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use zimra_orbit::Schedule;
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, CellId, IdCipher, SessionKey, Token};
 
 pub(crate) use self::conversations::Conversation;
@@ -72,6 +73,22 @@ impl Population {
 
     pub(crate) fn count_accounts(&self, id: CellId) -> u32 {
         self.dedicated.get_end_index(id).unwrap_or_else(|| self.count_ordinary_accounts(id))
+    }
+
+    /// Returns the conversations of an account of any kind.
+    pub(crate) fn list_memberships(&self, account: AccountKey) -> Vec<Conversation> {
+        if account.index < self.count_ordinary_accounts(account.cell) {
+            return self.list_conversations(account);
+        }
+        let groups = self.dedicated.hot_groups.iter();
+        groups.filter(|group| group.members.contains(&account)).cloned().collect()
+    }
+
+    /// Returns a hash of everything that determines the preloaded data.
+    pub(crate) fn compute_hash(&self) -> u16 {
+        let parameters = serde_json::to_string(&self.parameters).expect("all keys are strings");
+        let cells = Vec::from_iter(self.cells.iter().map(|cell| (cell.id, cell.accounts.end)));
+        u16::from_le_bytes(hash_value(&(self.seed, parameters, cells)))
     }
 
     /// Draws an ordinary account of `cell`, or of the whole world.

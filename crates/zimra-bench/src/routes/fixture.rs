@@ -17,7 +17,7 @@ use crate::clock;
 use crate::cluster::wait_until_healthy;
 use crate::local_cluster::{AccountLayout, LocalCluster};
 use crate::population::{Conversation, derive_token};
-use crate::preload::{BatchSender, HISTORY_AGE, ImportClient};
+use crate::preload::{BatchBuilder, HISTORY_AGE, ImportClient};
 
 const CELL_COUNT: usize = 16;
 const MESSAGE_BYTES: usize = 60;
@@ -123,19 +123,17 @@ impl Fixture {
 
     async fn import_cell(&self, cell_index: usize) -> Result<()> {
         let (cell, size) = (self.layout.cells[cell_index], self.size);
-        let created_at = clock::get_time() - HISTORY_AGE;
-        let client = ImportClient::new(&self.cluster.admin);
-        let mut sender = BatchSender::new(&client, cell, created_at);
+        let mut builder = BatchBuilder::new(clock::get_time() - HISTORY_AGE);
         for number in self.layout.list_numbers(cell_index, 2 * size.follow_count + 1) {
-            sender.push_account(self.build_account(number)).await?;
+            builder.push_account(self.build_account(number));
         }
         let (key, owner) = (self.get_group(), self.layout.get_account(0));
         if cell == owner.cell {
             let members = (0..size.member_count).map(|it| self.layout.get_account(it)).collect();
             let messages = (0..size.message_count).map(|_| (owner, generate_text(MESSAGE_BYTES)));
-            sender.push_conversation(&Conversation { key, members }, messages).await?;
+            builder.push_conversation(&Conversation { key, members }, messages);
         }
-        sender.finish_import().await
+        ImportClient::new(&self.cluster.admin).import_batches(cell, builder.into_batches()).await
     }
 
     fn build_account(&self, number: u32) -> ImportedAccount {

@@ -3,6 +3,7 @@
 mod check;
 mod outputs;
 mod stages;
+mod watcher;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use zimra_history::CheckOptions;
 
 use self::outputs::Outputs;
 use self::stages::ClusterResults;
+pub(crate) use self::watcher::watch_parent;
+use crate::cluster::load_cipher;
 use crate::host_faults::load_host_faults;
 use crate::parts::Parts;
 use crate::plan::RunPlan;
@@ -21,7 +24,7 @@ use crate::population::Population;
 use crate::report::{self, Observations, Outcome};
 use crate::scenario::{Override, Scenario};
 use crate::signals::{cancel_on_signal, exit_on_signal};
-use crate::{clock, generator, history_files, progress};
+use crate::{clock, generator, history_files, preload, progress};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -51,7 +54,7 @@ pub(crate) struct Arguments {
     /// Replace a key of the scenario, as in load.full_page_share=1
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<Override>,
-    /// Use the running, empty cluster of this data directory instead of starting one
+    /// Use the running cluster of this data directory, empty or preloaded, instead of starting one
     #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "base_port"])]
     join: Option<PathBuf>,
     /// Share the run among machines that each run this command and listen on one of these addresses
@@ -70,8 +73,10 @@ pub(crate) struct Arguments {
 
 impl Arguments {
     pub(crate) fn run_scenario(self, options: CheckOptions) -> Result<Outcome> {
+        progress::start_clock();
         let scenario = self.load_scenario()?;
         let directory = tempfile::tempdir_in(&self.temp_dir).context("invalid --temp-dir")?;
+        watcher::start_watcher(directory.path())?;
         let cluster = match &self.join {
             Some(data_directory) => Cluster::open(data_directory)?,
             None => Cluster::create(
@@ -130,6 +135,8 @@ impl Arguments {
         faults.extend(load_faults()?);
         faults.sort_by_key(|fault| fault.start);
 
+        let (cipher, path) = (load_cipher(cluster)?, plan.get_preload_history_path());
+        preload::write_history(population, &cipher, parts.own, &path)?;
         let paths = check::collect_histories(plan, &satellites)?;
         if let Some(file) = history_file {
             history_files::merge_histories(&paths, file)?;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::FutureExt;
 use rayon::prelude::*;
 use zimra_admin::{AdminClient, Cluster, Launcher};
 
-use crate::cluster::{find_executable, load_cipher, wait_until_healthy};
+use crate::cluster::{find_executable, wait_until_healthy};
 use crate::faults::{self, PlannedFault};
 use crate::monitor::{Monitor, SatelliteLogs};
 use crate::parts::Parts;
@@ -37,9 +37,15 @@ pub(super) async fn run_stages(
     plan: &mut RunPlan,
 ) -> Result<ClusterResults> {
     zimra_admin::raise_descriptor_limit(cluster)?;
-    let _launcher = is_new.then(|| start_satellites(cluster)).transpose()?;
     let admin = AdminClient::new(cluster)?;
-    preload_cluster(&admin, population, parts, plan).await?;
+    let _launcher;
+    if is_new {
+        preload::preload_in_child(plan).await?;
+        _launcher = start_satellites(cluster)?;
+        wait_until_healthy(&admin, "waiting for the cluster").await?;
+    } else {
+        prepare_joined_cluster(&admin, population, parts).await?;
+    }
     plan.load_start = parts.broadcast_value(clock::get_time() + GENERATOR_START_DELAY).await?;
     if parts.own.index > 0 {
         generator::run_generators(plan, &admin).await?;
@@ -60,27 +66,25 @@ pub(super) async fn run_stages(
     Ok(ClusterResults { satellites: monitor.into_logs(), faults, unhealthy_group_count })
 }
 
-/// Part 0 checks the cluster's health before any part imports, and after all have imported.
-async fn preload_cluster(
+/// Waits until a joined cluster is healthy and has `population`, which all parts import if it is empty.
+async fn prepare_joined_cluster(
     admin: &AdminClient,
     population: &Arc<Population>,
     parts: &Parts,
-    plan: &RunPlan,
 ) -> Result<()> {
+    let mut is_empty = false;
     if parts.own.index == 0 {
-        let cell_count = wait_until_healthy(admin, "waiting for the cluster").await?.cell_count;
-        ensure!(
-            cell_count == 0,
-            "--join needs an empty cluster, but this one has {cell_count} cells"
-        );
+        // Hosts with different data never become healthy, but only a healthy cluster shows all cells.
+        preload::check_joined_cluster(admin, population).await?;
+        is_empty = wait_until_healthy(admin, "waiting for the cluster").await?.cell_count == 0;
+        preload::check_joined_cluster(admin, population).await?;
     }
-    parts.share_value(&()).await?;
-    let (cipher, history_path) =
-        (load_cipher(admin.get_cluster())?, plan.get_preload_history_path());
-    preload::preload_population(admin, cipher, population, parts, &history_path).await?;
-    parts.share_value(&()).await?;
-    if parts.own.index == 0 {
-        wait_until_healthy(admin, "waiting for replication").await?;
+    if parts.broadcast_value(is_empty).await? {
+        preload::import_population(admin, population, parts.own, clock::get_time()).await?;
+        parts.share_value(&()).await?;
+        if parts.own.index == 0 {
+            wait_until_healthy(admin, "waiting for replication").await?;
+        }
     }
     Ok(())
 }

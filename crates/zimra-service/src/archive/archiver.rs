@@ -15,6 +15,7 @@ use futures::channel::oneshot;
 use futures::future::{Either, OptionFuture, join, maybe_done, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use zimra_config::ClusterConfig;
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
 use zimra_social::CellState;
 use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
@@ -150,25 +151,25 @@ fn has_pending_erasure(state: &CellState, number: u32) -> bool {
 }
 
 /// A partition is inspected four times in `archive_tail_age_s`, and at least as often as a cache.
-pub(super) fn get_inspection_interval(service: &Service) -> Duration {
-    (Duration::from_secs(service.cluster.archive_tail_age_s.into()) / 4)
+pub(super) fn get_inspection_interval(cluster: &ClusterConfig) -> Duration {
+    (Duration::from_secs(cluster.archive_tail_age_s.into()) / 4)
         .clamp(TICK_INTERVAL, EXPIRY_INTERVAL)
 }
 
 /// Returns how many times `interval` has passed at `time`, in the phase of the shard of `partition`.
 pub(super) fn compute_period(
-    service: &Service,
+    cluster: &ClusterConfig,
     partition: PartitionId,
     time: Timestamp,
     interval: Duration,
 ) -> u64 {
-    let shard = partition.select_shard(service.cluster.archive_shard_count);
+    let shard = partition.select_shard(cluster.archive_shard_count);
     (time + TICK_INTERVAL * shard.into()).0 / interval.as_micros() as u64
 }
 
 async fn run_ticks(service: &Service) {
     let archiver = &service.archive.archiver;
-    let inspection_interval = get_inspection_interval(service);
+    let inspection_interval = get_inspection_interval(&service.cluster);
     // A holder starts its purge half of the retention after an erasure has reached it.
     let erasure_interval = Duration::from_secs(service.cluster.deleted_text_retention_s.into()) / 8;
     let tick_interval = TICK_INTERVAL.min(erasure_interval);
@@ -182,8 +183,8 @@ async fn run_ticks(service: &Service) {
             queue_inspections(service, cell, |state, number, partition| {
                 let id = PartitionId { cell, number };
                 let has_passed = |interval| {
-                    compute_period(service, id, previous_time, interval)
-                        != compute_period(service, id, time, interval)
+                    compute_period(&service.cluster, id, previous_time, interval)
+                        != compute_period(&service.cluster, id, time, interval)
                 };
                 has_passed(inspection_interval)
                     || partition.tail_bytes > MAX_TAIL_BYTES

@@ -5,7 +5,8 @@
 //! skips one.
 
 use futures::future::{join_all, try_join, try_join_all};
-use zimra_protocol::Error;
+use zimra_config::ClusterConfig;
+use zimra_protocol::{Error, Timestamp};
 use zimra_social::CellState;
 use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit, TrimBatch};
 
@@ -25,11 +26,18 @@ const SPARE_PERIOD_COUNT: u64 = 2;
 /// An audit of a later period comes from a wrong clock, and does not count.
 pub(super) fn find_due_period(service: &Service, state: &CellState, number: u32) -> Option<u64> {
     let id = PartitionId { cell: state.cell, number };
-    let interval = get_inspection_interval(service) * INSPECTIONS_PER_AUDIT;
-    let period = compute_period(service, id, service.host.get_time().wall, interval);
+    let period = compute_audit_period(&service.cluster, id, service.host.get_time().wall);
     let is_due = state.streams.get_last_audit(number).period != period
         && !service.archive.auditing_partitions.borrow().contains(&id);
     is_due.then_some(period)
+}
+
+pub(super) fn compute_audit_period(
+    cluster: &ClusterConfig,
+    id: PartitionId,
+    time: Timestamp,
+) -> u64 {
+    compute_period(cluster, id, time, get_inspection_interval(cluster) * INSPECTIONS_PER_AUDIT)
 }
 
 /// The audit is a task, because an unreachable holder must not occupy a runner of the archiver.
@@ -95,7 +103,7 @@ async fn check_holders(
 
 async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {
     let authors = service.host.read_cell(id.cell)?.streams.list_evictable_authors(id.number);
-    let pacer = Pacer::new(service, authors.len(), get_inspection_interval(service));
+    let pacer = Pacer::new(service, authors.len(), get_inspection_interval(&service.cluster));
     let evictions = authors.into_iter().enumerate().map(async |(index, author_index)| {
         pacer.wait_for_step(index, id.cell).await?;
         let (author_indexes, now) = (vec![author_index], service.host.get_time().wall);

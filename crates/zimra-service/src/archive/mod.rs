@@ -19,6 +19,7 @@ mod capacity;
 mod chunks;
 mod early_erasures;
 mod holder;
+mod image;
 mod key_index;
 mod layout;
 mod lost_erasures;
@@ -39,6 +40,7 @@ pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lea
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use holder::Holder;
+pub use image::PartitionImage;
 pub(crate) use lost_erasures::probe_unknown_partitions;
 pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;

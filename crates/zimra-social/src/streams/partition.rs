@@ -306,6 +306,11 @@ impl Streams {
 }
 
 impl BatchPlan {
+    /// Leaves out the streams before `first`, which must be in the partition.
+    pub fn skip_streams(&mut self, first: StreamId) {
+        self.remaining_streams = self.remaining_streams.take().map(|it| first..=*it.end());
+    }
+
     fn add_record(&mut self, (stream, sequence): RecordId, record: &RecordRef) {
         match self.manifest.ranges.last_mut() {
             Some(range) if range.stream == stream => range.last = sequence,

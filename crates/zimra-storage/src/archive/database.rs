@@ -20,7 +20,7 @@ use crate::log::{SegmentLog, find_damaged_segment};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
 /// Compactions write less with a larger memtable, but every satellite keeps one in memory.
-const MEMTABLE_BYTES: u64 = 1536 * 1024;
+pub(super) const MEMTABLE_BYTES: u64 = 1536 * 1024;
 /// While the maintenance thread is busy with a long compaction, a write flushes at this size.
 const MAX_MEMTABLE_BYTES: u64 = 32 * 1024 * 1024;
 /// Writes are refused while this many flushes wait for a compaction. `lsm_tree` allows 255.

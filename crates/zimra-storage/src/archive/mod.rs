@@ -5,6 +5,7 @@
 
 mod database;
 mod error;
+mod loader;
 mod maintenance;
 mod migration;
 mod old_tree;
@@ -23,11 +24,14 @@ use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 
 use self::database::Database;
 use self::error::Failure;
+pub use self::loader::ArchiveLoader;
 use self::maintenance::Maintenance;
 use crate::StorageError;
 use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::error::IoContext;
 
+/// The subdirectory of a satellite's disk that holds its archive store.
+pub const ARCHIVE_DIRECTORY: &str = "archive";
 /// The store is reported as unwritable for this long after a failed write, unless a later one succeeds.
 const WRITE_FAILURE_REPORT_DURATION: Duration = Duration::from_secs(60);
 

@@ -4,6 +4,7 @@
 //! it, and only then reports it. After a failed sync the state of the file is unknown, so the
 //! thread stops and reports nothing further as synced.
 
+mod loader;
 mod queue;
 mod replay;
 mod retention;
@@ -17,11 +18,14 @@ use std::time::{Duration, Instant};
 pub use replay::Replay;
 use zimra_protocol::{GroupId, LogOperation};
 
+pub use self::loader::WalLoader;
 use self::queue::Queue;
 pub use self::queue::Submission;
 use self::writer::{Metrics, Writer};
 use crate::error::IoContext;
 use crate::{SatelliteDirectory, StorageError};
+
+const WAL_DIRECTORY: &str = "wal";
 
 /// What the log's thread reports.
 #[derive(Debug)]
@@ -76,7 +80,7 @@ impl Wal {
         config: WalConfig,
         on_event: impl Fn(WalEvent) + Send + 'static,
     ) -> Result<(Self, Replay), StorageError> {
-        let path = directory.get_path().join("wal");
+        let path = directory.get_path().join(WAL_DIRECTORY);
         let (log, retention, replay) = replay::replay_log(&path)?;
         let (queue, metrics) = (Arc::<Queue>::default(), Arc::<Metrics>::default());
         let writer =

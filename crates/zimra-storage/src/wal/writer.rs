@@ -42,6 +42,13 @@ const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+pub(super) fn compute_segment_limit(live_bytes: u64) -> u64 {
+    match live_bytes {
+        0 => 0,
+        _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Metrics {
     sync_count: AtomicU64,
@@ -248,10 +255,7 @@ impl Writer {
 
     fn reclaim_space(&mut self) -> Result<(), StorageError> {
         let live_bytes = self.retention.get_live_bytes();
-        let limit_bytes = match live_bytes {
-            0 => 0,
-            _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
-        };
+        let limit_bytes = compute_segment_limit(live_bytes);
         if self.log.get_current().length_bytes > limit_bytes {
             self.log.seal_current();
             self.may_have_garbage = true;

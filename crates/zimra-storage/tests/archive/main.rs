@@ -4,6 +4,7 @@ mod damage;
 #[path = "../support/files.rs"]
 mod files;
 mod harness;
+mod loader;
 mod migration;
 mod purge;
 mod space;

@@ -1,0 +1,220 @@
+//! [`Disks`]: collects what each satellite of a host stores, and writes it on background threads.
+
+use std::mem;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread;
+
+use anyhow::{Context, Error, Result, ensure};
+use rustc_hash::FxHashMap;
+use zimra_admin::Cluster;
+use zimra_core::ReplicaImage;
+use zimra_protocol::{LogRecord, SatelliteId};
+use zimra_service::PartitionImage;
+use zimra_storage::{ARCHIVE_DIRECTORY, ArchiveLoader, SatelliteDirectory, WalLoader};
+
+/// They mostly wait for syncs, of which the file system commits many at once.
+const WRITER_THREAD_COUNT: usize = 128;
+/// A satellite's log is written in batches of this size.
+const LOG_BATCH_BYTES: usize = 8 * 1024 * 1024;
+/// Its archive is written at the end, or at this size, because each further write costs a compaction.
+const ARCHIVE_BUFFER_BYTES: usize = 128 * 1024 * 1024;
+
+/// The entries of one partition, which the holders on this host share.
+type PartitionEntries = Arc<Vec<(Vec<u8>, Vec<u8>)>>;
+
+#[derive(Default)]
+struct Buffer {
+    log_batches: Vec<Vec<LogRecord>>,
+    /// The next batch.
+    records: Vec<LogRecord>,
+    log_bytes: usize,
+    partitions: Vec<PartitionEntries>,
+    archive_bytes: usize,
+    /// The writers that have yet to call [`Disks::finish_writer`].
+    writer_count: usize,
+}
+
+struct Files {
+    log: WalLoader,
+    archive: ArchiveLoader,
+    _directory: SatelliteDirectory,
+}
+
+#[derive(Default)]
+struct Disk {
+    buffer: Mutex<Buffer>,
+    /// Its lock keeps the writes of the buffer in order.
+    files: Mutex<Option<Files>>,
+}
+
+pub(super) struct Disks {
+    cluster: Cluster,
+    disks: FxHashMap<SatelliteId, Disk>,
+    /// The satellites whose buffer is due. `None` ends a thread.
+    queue: SyncSender<Option<SatelliteId>>,
+    failure: OnceLock<Error>,
+}
+
+impl Disks {
+    /// Creates the directories of the satellites of the host with index `host` from what `add_data`
+    /// adds. `writers` lists a satellite once for each call of [`Self::finish_writer`].
+    pub(super) fn write_directories(
+        cluster: &Cluster,
+        host: usize,
+        writers: impl Iterator<Item = SatelliteId>,
+        add_data: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let satellites = cluster.list_host_satellites(host);
+        for path in satellites.iter().map(|id| cluster.directory.get_satellite_directory(*id)) {
+            ensure!(
+                !path.exists(),
+                "cannot preload a cluster that has data, such as {}",
+                path.display()
+            );
+        }
+        zimra_admin::raise_descriptor_limit(cluster)?;
+        let (queue, receiver) = mpsc::sync_channel(WRITER_THREAD_COUNT);
+        let disks = satellites.iter().map(|id| (*id, Disk::default())).collect();
+        let disks = Self { cluster: cluster.clone(), disks, queue, failure: OnceLock::new() };
+        writers.for_each(|id| lock(&disks.disks[&id].buffer).writer_count += 1);
+        // A satellite without a cell can still have a directory shard.
+        let mut idle_satellites = satellites;
+        idle_satellites.retain(|id| lock(&disks.disks[id].buffer).writer_count == 0);
+        idle_satellites.iter().for_each(|id| lock(&disks.disks[id].buffer).writer_count = 1);
+        let receiver = Mutex::new(receiver);
+        thread::scope(|scope| {
+            let _end = QueueEnd(&disks);
+            for _ in 0..WRITER_THREAD_COUNT {
+                scope.spawn(|| disks.serve_queue(&receiver));
+            }
+            add_data(&disks)?;
+            idle_satellites.into_iter().for_each(|id| disks.finish_writer(id));
+            anyhow::Ok(())
+        })?;
+        disks.failure.into_inner().map_or(Ok(()), Err)
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+
+    pub(super) fn add_replica(&self, image: ReplicaImage) {
+        for record in image.records {
+            for satellite in image.voters {
+                self.update_buffer(satellite, |buffer| {
+                    buffer.log_bytes += record.payload.len();
+                    buffer.records.push(record.clone());
+                    let is_full = buffer.log_bytes >= LOG_BATCH_BYTES;
+                    if is_full {
+                        buffer.log_batches.push(mem::take(&mut buffer.records));
+                        buffer.log_bytes = 0;
+                    }
+                    is_full
+                });
+            }
+        }
+    }
+
+    pub(super) fn add_partition(&self, image: PartitionImage) {
+        let holders = image.holders;
+        if holders.iter().any(|holder| self.disks.contains_key(holder)) {
+            let entries = Arc::new(image.encode_entries());
+            let size_bytes: usize =
+                entries.iter().map(|(key, value)| key.len() + value.len()).sum();
+            for satellite in holders {
+                self.update_buffer(satellite, |buffer| {
+                    buffer.partitions.push(entries.clone());
+                    buffer.archive_bytes += size_bytes;
+                    buffer.archive_bytes >= ARCHIVE_BUFFER_BYTES
+                });
+            }
+        }
+    }
+
+    /// Completes the directory of `satellite` if no other writer remains.
+    pub(super) fn finish_writer(&self, satellite: SatelliteId) {
+        self.update_buffer(satellite, |buffer| {
+            buffer.writer_count -= 1;
+            buffer.writer_count == 0
+        });
+    }
+
+    /// Runs `update` if `satellite` is on this host. It returns whether the buffer is due.
+    fn update_buffer(&self, satellite: SatelliteId, update: impl FnOnce(&mut Buffer) -> bool) {
+        if self.disks.get(&satellite).is_some_and(|disk| update(&mut lock(&disk.buffer))) {
+            self.request_write(Some(satellite));
+        }
+    }
+
+    /// Blocks while the disk is behind, which bounds the buffers.
+    fn request_write(&self, satellite: Option<SatelliteId>) {
+        self.queue.send(satellite).expect("the receiver outlives the writers");
+    }
+
+    fn serve_queue(&self, receiver: &Mutex<Receiver<Option<SatelliteId>>>) {
+        let pop_satellite = || lock(receiver).recv().ok().flatten();
+        while let Some(satellite) = pop_satellite() {
+            let result = self.write_buffer(satellite);
+            if let Err(error) =
+                result.with_context(|| format!("cannot preload satellite {satellite}"))
+            {
+                let _ = self.failure.set(error);
+            }
+        }
+    }
+
+    fn write_buffer(&self, satellite: SatelliteId) -> Result<()> {
+        let disk = &self.disks[&satellite];
+        let mut open_files = lock(&disk.files);
+        let mut buffer = lock(&disk.buffer);
+        let is_complete = buffer.writer_count == 0;
+        let mut log_batches = mem::take(&mut buffer.log_batches);
+        if is_complete && !buffer.records.is_empty() {
+            log_batches.push(mem::take(&mut buffer.records));
+        }
+        let mut partitions = Vec::new();
+        if is_complete || buffer.archive_bytes >= ARCHIVE_BUFFER_BYTES {
+            (partitions, buffer.archive_bytes) = (mem::take(&mut buffer.partitions), 0);
+        }
+        drop(buffer);
+        if log_batches.is_empty() && partitions.is_empty() || self.has_failed() {
+            return Ok(());
+        }
+        let mut files = open_files.take().map_or_else(|| self.create_files(satellite), Ok)?;
+        log_batches.into_iter().try_for_each(|records| files.log.write_records(records))?;
+        let entries = partitions.iter().flat_map(|entries| entries.iter());
+        let entries = entries.map(|(key, value)| (&key[..], &value[..])).collect();
+        if is_complete {
+            files.archive.finish(entries)?;
+        } else {
+            files.archive.write_entries(entries)?;
+            *open_files = Some(files);
+        }
+        Ok(())
+    }
+
+    fn create_files(&self, satellite: SatelliteId) -> Result<Files> {
+        let path = self.cluster.directory.get_satellite_directory(satellite);
+        let directory =
+            SatelliteDirectory::open(&path, &self.cluster.config.cluster_id, satellite)?;
+        Ok(Files {
+            log: WalLoader::open(&directory)?,
+            archive: ArchiveLoader::new(&directory.get_path().join(ARCHIVE_DIRECTORY)),
+            _directory: directory,
+        })
+    }
+}
+
+/// Ends the writing threads when it is dropped, also by a panic.
+struct QueueEnd<'a>(&'a Disks);
+
+impl Drop for QueueEnd<'_> {
+    fn drop(&mut self) {
+        (0..WRITER_THREAD_COUNT).for_each(|_| self.0.request_write(None));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
