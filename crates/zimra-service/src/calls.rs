@@ -11,6 +11,27 @@ use crate::{accounts, archive, messaging, outbox, publishing, recovery};
 /// The round trip from a cell to the nearest holder of most archive partitions.
 const ARCHIVE_ROUND_TRIP: Duration = Duration::from_millis(150);
 
+/// Defines a module's `CellCall` and `CellReply`, and its `handle_cell_call`. In the expression that
+/// answers a call, the three names are the service, the called cell and that call.
+macro_rules! define_cell_calls {
+    ($module:ident($service:ident, $cell:ident, $call:ident) {
+        $($name:ident -> $output:ty = $handler:expr,)*
+    }) => {
+        zimra_social::define_requests! { $module: CellCall -> CellReply { $($name -> $output,)* } }
+
+        pub(crate) async fn handle_cell_call(
+            $service: &crate::Service,
+            $cell: zimra_protocol::CellId,
+            call: &CellCall,
+        ) -> Result<CellReply, zimra_protocol::Error> {
+            match call {
+                $(CellCall::$name($call) => $handler.map(CellReply::$name),)*
+            }
+        }
+    };
+}
+pub(crate) use define_cell_calls;
+
 /// A call to the holder of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CellCall {
@@ -80,7 +101,7 @@ impl CellCall {
     /// Returns whether a copy of this call could be accepted after another was refused. A cell
     /// stores its refusals of writes that have a key.
     pub fn may_write_after_refusal(&self) -> bool {
-        matches!(self, Self::Messaging(messaging::CellCall::CommitChange(it)) if it.key.is_none())
+        matches!(self, Self::Messaging(messaging::CellCall::CommitChange(it)) if !it.id.has_key())
     }
 
     /// Returns whether the call asks for nothing, and only tests whether its cell is reachable.

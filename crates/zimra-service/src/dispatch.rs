@@ -83,19 +83,6 @@ impl Service {
         request: &Request,
         terminal: u64,
     ) -> Result<Response, Error> {
-        let _running_write = if let Some(token) =
-            request.token.filter(|_| request.operation.is_write())
-            && let Some(session) = self.shared.cipher.decrypt_session(token.session_id)
-        {
-            archive::check_write_capacity(self, session.account)?;
-            if accounts::has_suspension(self, session.account) {
-                Box::pin(accounts::check_suspension(self, session.account, request)).await?;
-            }
-            let key = request.idempotency_key.as_ref();
-            key.map(|key| self.accounts.running_writes.begin_write(session.account, key))
-        } else {
-            None
-        };
         match &request.operation {
             Operation::Account(operation) => {
                 Box::pin(accounts::handle_request(self, request, operation, terminal)).await

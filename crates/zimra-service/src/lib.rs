@@ -4,8 +4,8 @@
 //!   satellite share.
 //! - [`Host`] is all that a handler can do: read and propose to local cells, and send a
 //!   [`CellCall`] or [`WorkerCall`]. The node core implements it.
-//! - The modules `accounts`, `messaging` and `publishing` implement the API. `outbox` delivers
-//!   notices between cells, and `archive` stores old records.
+//! - The modules `accounts`, `messaging` and `publishing` implement the API. `writes` runs their
+//!   writes, `outbox` delivers notices between cells, and `archive` stores old records.
 //!
 //! The core runs a request again on the next holder after a lease change, so every handler is
 //! idempotent.
@@ -31,12 +31,12 @@ mod records;
 mod recovery;
 mod reply_lists;
 mod reply_window;
-mod results;
 mod service;
 mod steps;
 #[cfg(test)]
 mod testing;
 mod validation;
+mod writes;
 
 pub use archive::{
     MemoryStore, PartitionImage, is_archive_monitor, select_archive_shard,

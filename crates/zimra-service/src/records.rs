@@ -10,13 +10,11 @@ use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, ErrorCode};
-use zimra_social::accounts::RefuseAppend;
 use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, ResultQuery, StreamKey};
-use zimra_social::{CellState, Command, Outcome, TypedRequest};
+use zimra_social::{AppendCommand, CellState, Outcome};
 
 use crate::Service;
 use crate::archive::{self, ArchiveRead, IndexMatch};
-use crate::results::is_accepted;
 use crate::service::require_output;
 
 /// The result of a write, or of the first write with the same idempotency key.
@@ -62,7 +60,7 @@ impl Service {
         build_command: impl Fn(Append) -> C,
     ) -> Result<StoredRecord, Error>
     where
-        C: TypedRequest<Command, Outcome, Output = AppendOutcome>,
+        C: AppendCommand,
     {
         // A repeat adds no record, and its sender may need it to resolve an unknown outcome.
         archive::check_append_capacity(self, stream).or_else(|error| {
@@ -137,15 +135,6 @@ impl Service {
             (Some((sequence, Some(record))), _) => KeyLookup::Found(sequence, record),
             (_, last_sequence) => KeyLookup::AbsentThrough(last_sequence),
         })
-    }
-
-    /// Returns whether `stream` has the sender and key of `record`. If not, it refuses `record` for good.
-    pub(crate) async fn settle_append(
-        &self,
-        stream: StreamKey,
-        record: Record,
-    ) -> Result<bool, Error> {
-        is_accepted(self.append_record(stream, record, None, RefuseAppend).await.map(drop))
     }
 
     /// Returns the newest match for the sender and key of `retry`, and the last sequence number that

@@ -19,6 +19,7 @@ use zimra_social::{Command, Outcome, TypedRequest};
 
 use crate::handoff_flush::HandoffTimes;
 use crate::reachability::UnreachableCells;
+use crate::writes::RunningWrites;
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
@@ -52,6 +53,7 @@ pub struct ServiceState {
     next_expiry_time: Cell<MonotonicTime>,
     pub(crate) unreachable_cells: UnreachableCells,
     pub(crate) handoff_times: HandoffTimes,
+    pub(crate) running_writes: RunningWrites,
     pub(crate) clock: clock::WorkerState,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
@@ -88,6 +90,7 @@ impl Service {
             next_expiry_time: Cell::default(),
             unreachable_cells: UnreachableCells::default(),
             handoff_times: HandoffTimes::default(),
+            running_writes: RunningWrites::default(),
             clock: clock::WorkerState::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),

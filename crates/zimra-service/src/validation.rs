@@ -1,6 +1,5 @@
 //! Checks of request fields. Each error names its field.
 
-use zimra_protocol::api::Request;
 use zimra_protocol::limits::{HANDLE_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
 use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode, IdempotencyKey};
 
@@ -34,8 +33,8 @@ pub(crate) fn check_limit(limit: u32) -> Result<usize, Error> {
 }
 
 /// Returns the key of a write that a retry would otherwise duplicate.
-pub(crate) fn require_key(request: &Request) -> Result<&IdempotencyKey, Error> {
-    request.idempotency_key.as_ref().ok_or_else(|| {
+pub(crate) fn require_key(key: Option<&IdempotencyKey>) -> Result<&IdempotencyKey, Error> {
+    key.ok_or_else(|| {
         let detail = "this write requires an Idempotency-Key, preferably a UUIDv7";
         create_field_error("Idempotency-Key", detail)
     })

@@ -36,7 +36,7 @@ pub use clock::{AdvanceClock, CellClock};
 pub use command::{Applied, Command, Effect, Effects, Outcome};
 pub use keyed_write::KeyedWrite;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
-pub use recorded_write::RecordedWrite;
+pub use recorded_write::{AppendCommand, RecordedWrite};
 pub use recovery::{Gaps, POST_NUMBER_BITS};
 pub use rules::{Rules, SetRules};
 pub use state::CellState;

@@ -4,8 +4,10 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::Error;
 use zimra_protocol::codec::Encoded;
 
-use crate::streams::{Append, ResultKind, ResultLookup, ResultQuery, WriteResult};
-use crate::{CellState, Command, Effects, Outcome, Rules, accounts, messaging, publishing};
+use crate::streams::{Append, AppendOutcome, ResultKind, ResultLookup, ResultQuery, WriteResult};
+use crate::{
+    CellState, Command, Effects, Outcome, Rules, TypedRequest, accounts, messaging, publishing,
+};
 
 /// The command of a request that has an idempotency key, with the name of its result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,14 +53,31 @@ pub(crate) fn apply_entry(
     }
 }
 
-fn find_append(command: &Command) -> Option<&Append> {
-    match command {
-        Command::Messaging(messaging::Command::AppendMessage(command)) => Some(&command.0),
-        Command::Messaging(messaging::Command::RefuseMessage(command)) => Some(&command.0),
-        Command::Accounts(accounts::Command::RefuseAppend(command)) => Some(&command.0),
-        Command::Publishing(publishing::Command::CreatePost(command)) => Some(&command.append),
-        _ => None,
-    }
+/// A command that passes its [`Append`] to `Streams::append_record`.
+pub trait AppendCommand: TypedRequest<Command, Outcome, Output = AppendOutcome> {}
+
+/// A link is never refused, so no refusal is looked up for it.
+impl AppendCommand for publishing::AppendReplyLink {}
+
+/// Implements [`AppendCommand`] only together with the lookup of the command's earlier refusals.
+macro_rules! define_append_commands {
+    ($($variant:ident($module:ident::$command:ident.$field:tt),)*) => {
+        $(impl AppendCommand for $module::$command {})*
+
+        fn find_append(command: &Command) -> Option<&Append> {
+            match command {
+                $(Command::$variant($module::Command::$command(it)) => Some(&it.$field),)*
+                _ => None,
+            }
+        }
+    };
+}
+
+define_append_commands! {
+    Messaging(messaging::AppendMessage.0),
+    Messaging(messaging::RefuseMessage.0),
+    Accounts(accounts::RefuseAppend.0),
+    Publishing(publishing::CreatePost.append),
 }
 
 fn apply_once(

@@ -22,7 +22,7 @@ pub(crate) fn find_home_cell(
     }
 }
 
-fn require_token(request: &Request) -> Result<&Token, Error> {
+pub(crate) fn require_token(request: &Request) -> Result<&Token, Error> {
     request.token.as_ref().ok_or_else(|| ErrorCode::Unauthenticated.into())
 }
 

@@ -8,16 +8,17 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
-use zimra_protocol::api::{Password, Request};
+use zimra_protocol::api::{Password, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::CellState;
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
+use zimra_social::streams::ResultKind;
 
+use super::decrypt_session;
 use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
-use super::{admit_request, decrypt_session};
 use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
-use crate::results::WriteRequest;
 use crate::steps::{STEP_ITEM_COUNT, run_jobs};
+use crate::writes::{Caller, WriteId, WriteOperation};
 use crate::{RETRY_DELAY, Service};
 
 /// A cell erases no more of a deleted account while this many erasures wait for the archive.
@@ -42,31 +43,33 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
     vec![("stalled_account_erasures", stall_count as u64)]
 }
 
-pub(super) async fn delete_account(
-    service: &Service,
-    request: &Request,
-    password: &Password,
-) -> Result<(), Error> {
-    if let Some(account) = find_deleted_account(service, request)? {
-        return commit_hidden_names(service, account).await;
+pub(super) struct AccountDeletion<'a>(&'a Password);
+
+impl<'a> WriteOperation<'a> for AccountDeletion<'a> {
+    type Input = &'a Password;
+    type Identity = WriteId;
+
+    fn prepare_write(caller: Caller<'a>, password: Self::Input) -> Result<(Self, WriteId), Error> {
+        Ok((Self(password), WriteId::new(caller, ResultKind::Refusals, |key| key)))
     }
-    let session = admit_request(service, request)?;
-    let (check, _) =
-        verify_password(service, password, get_confirmation_hash(service, session)?).await?;
-    let key = request.idempotency_key.as_ref();
-    let identity =
-        (session.number, hash_confirmation(service, session.account, key, password).await?);
-    let AccountKey { cell, index } = session.account;
-    service.advance_clock(cell);
-    let command = DeleteAccount { index, session_number: session.number, check };
-    service
-        .propose_write(WriteRequest::new(session.account, key.zip(Some(identity))), command)
-        .await?;
-    commit_hidden_names(service, session.account).await
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let Caller { service, account, session_number, .. } = caller;
+        let (check, _) = verify_password(service, self.0, get_confirmation_hash(caller)?).await?;
+        let id = id.with_content(&(session_number, hash_confirmation(caller, self.0).await?));
+        service.advance_clock(account.cell);
+        service
+            .propose_write(&id, DeleteAccount { index: account.index, session_number, check })
+            .await?;
+        commit_hidden_names(service, account).await.map(|()| Response::Done)
+    }
 }
 
 /// Returns the account of `request`, if the session of `request` has already deleted it.
-fn find_deleted_account(service: &Service, request: &Request) -> Result<Option<AccountKey>, Error> {
+pub(super) fn find_deleted_account(
+    service: &Service,
+    request: &Request,
+) -> Result<Option<AccountKey>, Error> {
     let Some(token) = &request.token else { return Ok(None) };
     let session = decrypt_session(service, token)?;
     let state = service.host.read_cell(session.account.cell)?;

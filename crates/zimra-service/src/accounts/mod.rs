@@ -6,10 +6,8 @@ mod deletion;
 mod passwords;
 mod profiles;
 mod rate_limiter;
-mod running_writes;
 mod sessions;
 mod sign_up_limit;
-mod suspension;
 #[cfg(test)]
 mod tests;
 mod unfinished_sign_ups;
@@ -27,17 +25,22 @@ use zimra_social::define_requests;
 pub(crate) use account_limits::{load_buckets, take_account_token};
 pub(crate) use authentication::{
     admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
+    require_token,
 };
+use deletion::AccountDeletion;
 pub(crate) use deletion::{
     check_erasure_backlog, erase_accounts, handle_lease_released, list_metrics,
 };
+use passwords::PasswordChange;
+use profiles::ProfileUpdate;
 use rate_limiter::RateLimiter;
-use sessions::{CommitSignIn, SignInSource};
+use sessions::{CommitSignIn, SessionRevocation, SignInSource};
 use sign_up_limit::{CountSignUp, SignUpBuckets};
-pub(crate) use suspension::{check_suspension, has_suspension};
 pub(crate) use unfinished_sign_ups::finish_sign_ups;
 
 use crate::account_versions::AccountVersion;
+use crate::calls::define_cell_calls;
+use crate::writes::{FenceWrite, execute_write, fence_write};
 use crate::{Service, messaging};
 
 #[derive(Default)]
@@ -45,7 +48,6 @@ pub(crate) struct WorkerState {
     buckets: RateLimiter<(AccountKey, AccountLimit)>,
     sign_ups: SignUpBuckets,
     failing_erasures: deletion::FailingErasures,
-    pub(crate) running_writes: running_writes::RunningWrites,
 }
 
 /// Asks for the password hash of the account with this index, for a sign-in from this source.
@@ -68,67 +70,22 @@ pub struct GetSummaries(pub(crate) Vec<u32>, pub(crate) CellId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsDeleted(pub(crate) u32);
 
-define_requests! {
-    Accounts: CellCall -> CellReply {
-        CreateAccount -> u32,
-        CommitSignIn -> u32,
-        NormalizePassword -> (),
-        SetSuspended -> (),
-        GetPasswordHash -> PasswordHash,
-        GetProfile -> Box<(Option<Profile>, AccountVersion)>,
-        GetSummaries -> Vec<(AccountSummary, AccountVersion)>,
-        IsDeleted -> bool,
-        GetRelation -> (bool, bool),
+define_cell_calls! {
+    Accounts(service, cell, call) {
+        CreateAccount -> u32 = sessions::create_account(service, cell, call).await,
+        CommitSignIn -> u32 = sessions::commit_sign_in(service, cell, call).await,
+        NormalizePassword -> () = service.propose_command(cell, call.clone()).await,
+        SetSuspended -> () = service.propose_command(cell, call.clone()).await,
+        GetPasswordHash -> PasswordHash = passwords::get_sign_in_hash(service, cell, call),
+        GetProfile -> Box<(Option<Profile>, AccountVersion)> =
+            profiles::get_versioned_profile(service, cell, call),
+        GetSummaries -> Vec<(AccountSummary, AccountVersion)> =
+            profiles::get_versioned_summaries(service, cell, call),
+        IsDeleted -> bool = service.host.read_cell(cell)
+            .map(|state| state.accounts.get(call.0).is_some_and(|it| it.is_deleted())),
+        GetRelation -> (bool, bool) = profiles::get_relation(service, call),
+        FenceWrite -> bool = Box::pin(fence_write(service, call)).await,
     }
-}
-
-pub(crate) async fn handle_cell_call(
-    service: &Service,
-    cell: CellId,
-    call: &CellCall,
-) -> Result<CellReply, Error> {
-    let read_cell = || service.host.read_cell(cell);
-    Ok(match call {
-        CellCall::CreateAccount(command) => {
-            CellReply::CreateAccount(sessions::create_account(service, cell, command).await?)
-        }
-        CellCall::CommitSignIn(call) => {
-            CellReply::CommitSignIn(sessions::commit_sign_in(service, cell, call).await?)
-        }
-        CellCall::NormalizePassword(command) => {
-            CellReply::NormalizePassword(service.propose_command(cell, command.clone()).await?)
-        }
-        CellCall::SetSuspended(command) => {
-            CellReply::SetSuspended(service.propose_command(cell, command.clone()).await?)
-        }
-        CellCall::GetPasswordHash(GetPasswordHash(index, source)) => {
-            let hash = passwords::get_sign_in_hash(service, &*read_cell()?, *index, *source)?;
-            CellReply::GetPasswordHash(hash)
-        }
-        CellCall::GetProfile(GetProfile(index, reader_cell)) => {
-            let state = read_cell()?;
-            let profile = profiles::get_local_profile(service, &state, *index).ok();
-            CellReply::GetProfile(Box::new((
-                profile,
-                AccountVersion::from_state(&state, *index, *reader_cell),
-            )))
-        }
-        CellCall::GetSummaries(GetSummaries(indexes, reader_cell)) => {
-            let state = read_cell()?;
-            let summaries = indexes
-                .iter()
-                .map(|&index| service.get_versioned_summary(&state, index, *reader_cell));
-            CellReply::GetSummaries(summaries.collect())
-        }
-        &CellCall::GetRelation(GetRelation(caller, account)) => {
-            let publishing = &read_cell()?.publishing;
-            let is_blocking = publishing.is_blocking(caller.index, account);
-            CellReply::GetRelation((publishing.is_following(caller, account), is_blocking))
-        }
-        CellCall::IsDeleted(IsDeleted(index)) => CellReply::IsDeleted(
-            read_cell()?.accounts.get(*index).is_some_and(|it| it.is_deleted()),
-        ),
-    })
 }
 
 define_requests! {
@@ -165,9 +122,15 @@ pub(crate) async fn handle_request(
         AccountRequest::ListSessions => {
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)
         }
-        AccountRequest::RevokeSession { session_id } => {
-            sessions::revoke_session(service, request, *session_id).await?;
-            Ok(Response::Done)
+        &AccountRequest::RevokeSession { session_id } => {
+            if let Some(session) =
+                authentication::authenticate_revocation_token(service, request, session_id)?
+            {
+                let revocation = service
+                    .propose_command(session.account.cell, sessions::build_revocation(session));
+                return revocation.await.map(|()| Response::Done);
+            }
+            execute_write::<SessionRevocation>(service, request, session_id).await
         }
         AccountRequest::GetProfile { account_id } => {
             let caller = admit_session()?.account;
@@ -180,18 +143,19 @@ pub(crate) async fn handle_request(
             profiles::get_profile(service, caller, account).await.map(Response::Profile)
         }
         AccountRequest::UpdateProfile { display_name, bio } => {
-            let caller = admit_session()?.account;
-            let (display_name, bio) = (display_name.as_deref(), bio.as_deref());
-            let profile = profiles::update_profile(service, caller, key, display_name, bio);
-            profile.await.map(Response::Profile)
+            let input = (display_name.as_deref(), bio.as_deref());
+            execute_write::<ProfileUpdate>(service, request, input).await
         }
         AccountRequest::DeleteAccount { password } => {
-            deletion::delete_account(service, request, password).await.map(|()| Response::Done)
+            if let Some(account) = deletion::find_deleted_account(service, request)? {
+                return messaging::commit_hidden_names(service, account)
+                    .await
+                    .map(|()| Response::Done);
+            }
+            execute_write::<AccountDeletion>(service, request, password).await
         }
         AccountRequest::ChangePassword { current_password, password } => {
-            let session = admit_session()?;
-            passwords::change_password(service, session, key, current_password, password).await?;
-            Ok(Response::Done)
+            execute_write::<PasswordChange>(service, request, (current_password, password)).await
         }
     }
 }

@@ -8,19 +8,22 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use subtle::ConstantTimeEq;
 use unicode_normalization::UnicodeNormalization;
 use zimra_config::PasswordHashConfig;
-use zimra_protocol::api::Password;
+use zimra_protocol::api::{Password, Response};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::PASSWORD_BYTES;
-use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, JobPool, SessionKey};
-use zimra_social::CellState;
+use zimra_protocol::{CellId, Error, ErrorCode, IdempotencyKey, JobPool};
 use zimra_social::accounts::{
-    Account, BucketRate, ChangePassword, PasswordCheck, PasswordHash, SignInAttempt, SourceHash,
+    Account, BucketRate, ChangePassword, PasswordCheck, PasswordHash, SignInAttempt,
     WriteFingerprint,
 };
 
+use super::GetPasswordHash;
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
-use crate::results::{KeyScope, WriteRequest};
+use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
+
+/// The target of a change of the password, among the keys of its account.
+const PASSWORD_TARGET: &str = "password";
 
 /// Returns `password` in NFC, or an error if that has an invalid length.
 pub(super) fn normalize_new_password(password: &Password) -> Result<Password, Error> {
@@ -105,26 +108,24 @@ fn compare_forms(password: &str, expected: PasswordHash) -> Result<(bool, [u8; 3
 /// Returns the hash for a sign-in from `source`. A throttled one is refused here, before any hashing.
 pub(super) fn get_sign_in_hash(
     service: &Service,
-    state: &CellState,
-    index: u32,
-    source: SourceHash,
+    cell: CellId,
+    &GetPasswordHash(index, source): &GetPasswordHash,
 ) -> Result<PasswordHash, Error> {
+    let state = service.host.read_cell(cell)?;
     // The handle of an account that a forced recovery lost stays taken.
     let account = state.accounts.get(index).ok_or(ErrorCode::InvalidCredentials)?;
-    let (rate, now) = (get_failure_rate(service), service.get_cell_time(state));
+    let (rate, now) = (get_failure_rate(service), service.get_cell_time(&state));
     let attempt = SignInAttempt { index, source, rate, now };
     state.sign_in_limits.check_attempt(attempt, &account.failed_logins)?;
     require_hash(account)
 }
 
-/// Like [`get_sign_in_hash`], for a request of `session` that confirms the password.
-pub(super) fn get_confirmation_hash(
-    service: &Service,
-    session: SessionKey,
-) -> Result<PasswordHash, Error> {
-    let state = service.host.read_cell(session.account.cell)?;
-    let account = state.accounts.require_account(session.account.index)?;
-    let session = account.get_session(session.number).ok_or(ErrorCode::Unauthenticated)?;
+/// Like [`get_sign_in_hash`], for a request that confirms the password.
+pub(super) fn get_confirmation_hash(caller: Caller<'_>) -> Result<PasswordHash, Error> {
+    let Caller { service, account, session_number, .. } = caller;
+    let state = service.host.read_cell(account.cell)?;
+    let account = state.accounts.require_account(account.index)?;
+    let session = account.get_session(session_number).ok_or(ErrorCode::Unauthenticated)?;
     let now = service.get_cell_time(&state);
     session.failed_password_changes.check_token(get_failure_rate(service), now.0)?;
     require_hash(account)
@@ -140,7 +141,7 @@ fn get_failure_rate(service: &Service) -> BucketRate {
 
 /// A retry derives the same salt, so a request's stored hash can cover an Argon2id output. A fast
 /// hash of the password itself would speed up an offline attack.
-fn derive_salt(service: &Service, account: AccountKey, key: Option<&IdempotencyKey>) -> [u8; 16] {
+fn derive_salt(Caller { service, account, key, .. }: Caller<'_>) -> [u8; 16] {
     let hash_key =
         |key| hash_value(&(service.shared.cipher.encrypt_original_account(account), key));
     key.map_or_else(|| service.generate_random_bytes(), hash_key)
@@ -149,20 +150,46 @@ fn derive_salt(service: &Service, account: AccountKey, key: Option<&IdempotencyK
 /// Returns what the cell remembers of a request that it refuses for a wrong `password`. That password
 /// may be the right one when a late copy arrives. The same `key` with another one is a new request.
 pub(super) async fn hash_confirmation(
-    service: &Service,
-    account: AccountKey,
-    key: Option<&IdempotencyKey>,
+    caller: Caller<'_>,
     password: &Password,
 ) -> Result<PasswordHash, Error> {
-    hash_password(service, password.clone(), derive_salt(service, account, key)).await
+    hash_password(caller.service, password.clone(), derive_salt(caller)).await
 }
 
-/// A change of the password as its request has it.
-struct PasswordChange<'a> {
-    account: AccountKey,
-    key: &'a IdempotencyKey,
+pub(super) struct PasswordChange<'a> {
     current_password: &'a Password,
     password: &'a Password,
+}
+
+impl<'a> WriteOperation<'a> for PasswordChange<'a> {
+    type Input = (&'a Password, &'a Password);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (current_password, password): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        normalize_new_password(password)?;
+        let id = WriteId::in_scope(caller, KeyScope::Account, &PASSWORD_TARGET, &());
+        Ok((Self { current_password, password }, id))
+    }
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let Caller { service, account, session_number, key, .. } = caller;
+        let stored_hash = get_confirmation_hash(caller)?;
+        let normalized = normalize_new_password(self.password)?;
+        let password = hash_password(service, normalized, derive_salt(caller)).await?;
+        let write = match key {
+            Some(key) => Some(self.compute_fingerprint(caller, key, password, stored_hash).await?),
+            None => None,
+        };
+        let (check, _) = verify_password(service, self.current_password, stored_hash).await?;
+        let command =
+            ChangePassword { index: account.index, session_number, check, password, write };
+        service.advance_clock(account.cell);
+        service.propose_write(&id.with_content(&(session_number, write)), command).await?;
+        Ok(Response::Done)
+    }
 }
 
 impl PasswordChange<'_> {
@@ -173,17 +200,18 @@ impl PasswordChange<'_> {
     /// 0.3.0 hashed it as it was sent.
     async fn compute_fingerprint(
         &self,
-        service: &Service,
+        Caller { service, account, .. }: Caller<'_>,
+        key: &IdempotencyKey,
         new_hash: PasswordHash,
         stored_hash: PasswordHash,
     ) -> Result<WriteFingerprint, Error> {
-        let Self { account, key, current_password, password } = *self;
+        let Self { current_password, password } = *self;
         let check_key = |write| -> Result<_, Error> {
             let state = service.host.read_cell(account.cell)?;
             Ok(state.accounts.is_repeated_write(account.index, Some(write)))
         };
         let confirmation = compute_hash(service, current_password.clone(), new_hash).await?;
-        let write = KeyScope::Password.build_fingerprint(key, &(new_hash, confirmation));
+        let write = WriteFingerprint::new(key, &PASSWORD_TARGET, &(new_hash, confirmation));
         if check_key(write)?.is_ok() {
             return Ok(write);
         }
@@ -200,9 +228,9 @@ impl PasswordChange<'_> {
                     .map(|password| compute_hash(service, password, cost));
             let normalized = normalized.await?;
             for candidate in [
-                KeyScope::Password.build_fingerprint(key, &(normalized, confirmation.await?)),
-                KeyScope::Password.build_fingerprint(key, &normalized),
-                KeyScope::Password.build_fingerprint(key, &as_sent.await?),
+                WriteFingerprint::new(key, &PASSWORD_TARGET, &(normalized, confirmation.await?)),
+                WriteFingerprint::new(key, &PASSWORD_TARGET, &normalized),
+                WriteFingerprint::new(key, &PASSWORD_TARGET, &as_sent.await?),
             ] {
                 if check_key(candidate)? == Ok(true) {
                     return Ok(candidate);
@@ -211,27 +239,4 @@ impl PasswordChange<'_> {
         }
         Ok(write)
     }
-}
-
-pub(super) async fn change_password(
-    service: &Service,
-    session: SessionKey,
-    key: Option<&IdempotencyKey>,
-    current_password: &Password,
-    password: &Password,
-) -> Result<(), Error> {
-    let normalized = normalize_new_password(password)?;
-    let SessionKey { account, number: session_number } = session;
-    let stored_hash = get_confirmation_hash(service, session)?;
-    let new_hash = hash_password(service, normalized, derive_salt(service, account, key)).await?;
-    let write = match key.map(|key| PasswordChange { account, key, current_password, password }) {
-        Some(change) => Some(change.compute_fingerprint(service, new_hash, stored_hash).await?),
-        None => None,
-    };
-    let (check, _) = verify_password(service, current_password, stored_hash).await?;
-    let command =
-        ChangePassword { index: account.index, session_number, check, password: new_hash, write };
-    service.advance_clock(account.cell);
-    let identity = key.map(|key| (key, (session_number, write)));
-    service.propose_change(WriteRequest::new(account, identity), command).await
 }

@@ -1,16 +1,17 @@
 //! Profiles, and the account summaries that appear beside posts and conversations.
 
-use zimra_protocol::api::{AccountSummary, Profile};
+use zimra_protocol::api::{AccountSummary, Profile, Response};
 use zimra_protocol::limits::MAX_BIO_BYTES;
-use zimra_protocol::{AccountId, AccountKey, Error, IdempotencyKey};
+use zimra_protocol::{AccountId, AccountKey, CellId, Error};
 use zimra_social::CellState;
 use zimra_social::accounts::{Account, UpdateProfile, create_not_found_error};
 
-use super::{GetProfile, GetRelation};
+use super::{GetProfile, GetRelation, GetSummaries};
 use crate::Service;
+use crate::account_versions::AccountVersion;
 use crate::names::normalize_name;
-use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{check_size, normalize_handle};
+use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 
 impl Service {
     /// Returns the key of an account id, or `NotFound` if this cluster did not issue the id.
@@ -52,15 +53,15 @@ pub(super) async fn look_up_handle(service: &Service, handle: &str) -> Result<Ac
 }
 
 /// Returns the part of a profile that is the same for every reader.
-pub(super) fn get_local_profile(
+pub(super) fn get_versioned_profile(
     service: &Service,
-    state: &CellState,
-    index: u32,
-) -> Result<Profile, Error> {
-    let account = state.accounts.get_visible(index).ok_or_else(create_not_found_error)?;
+    cell: CellId,
+    &GetProfile(index, reader_cell): &GetProfile,
+) -> Result<Box<(Option<Profile>, AccountVersion)>, Error> {
+    let state = service.host.read_cell(cell)?;
     let counts = state.publishing.get_counts(index);
-    Ok(Profile {
-        account: service.get_local_summary(state, index),
+    let profile = state.accounts.get_visible(index).map(|account| Profile {
+        account: service.get_local_summary(&state, index),
         bio: account.bio.to_string(),
         created_at: account.created_at,
         follower_count: counts.follower_count,
@@ -68,7 +69,25 @@ pub(super) fn get_local_profile(
         post_count: counts.post_count,
         following: false,
         blocked: false,
-    })
+    });
+    Ok(Box::new((profile, AccountVersion::from_state(&state, index, reader_cell))))
+}
+
+pub(super) fn get_versioned_summaries(
+    service: &Service,
+    cell: CellId,
+    GetSummaries(indexes, reader_cell): &GetSummaries,
+) -> Result<Vec<(AccountSummary, AccountVersion)>, Error> {
+    let state = service.host.read_cell(cell)?;
+    Ok(indexes.iter().map(|&it| service.get_versioned_summary(&state, it, *reader_cell)).collect())
+}
+
+pub(super) fn get_relation(
+    service: &Service,
+    &GetRelation(caller, account): &GetRelation,
+) -> Result<(bool, bool), Error> {
+    let publishing = &service.host.read_cell(caller.cell)?.publishing;
+    Ok((publishing.is_following(caller, account), publishing.is_blocking(caller.index, account)))
 }
 
 pub(super) async fn get_profile(
@@ -85,29 +104,40 @@ pub(super) async fn get_profile(
     Ok(Profile { following, blocked, ..profile })
 }
 
-pub(super) async fn update_profile(
-    service: &Service,
-    caller: AccountKey,
-    key: Option<&IdempotencyKey>,
-    display_name: Option<&str>,
-    bio: Option<&str>,
-) -> Result<Profile, Error> {
-    let display_name = display_name.map(str::trim);
-    let write = key.map(|key| KeyScope::Profile.build_fingerprint(key, &(display_name, bio)));
-    // An earlier version may have stored this very write.
-    if service.host.read_cell(caller.cell)?.accounts.is_repeated_write(caller.index, write)
-        != Ok(true)
-    {
-        normalize_name("display_name", display_name.unwrap_or_default())?;
+pub(super) struct ProfileUpdate<'a> {
+    display_name: Option<&'a str>,
+    bio: Option<&'a str>,
+}
+
+impl<'a> WriteOperation<'a> for ProfileUpdate<'a> {
+    type Input = (Option<&'a str>, Option<&'a str>);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (display_name, bio): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        check_size("bio", bio.unwrap_or_default(), MAX_BIO_BYTES)?;
+        let display_name = display_name.map(str::trim);
+        let id = WriteId::in_scope(caller, KeyScope::Account, &"profile", &(display_name, bio));
+        Ok((Self { display_name, bio }, id))
     }
-    check_size("bio", bio.unwrap_or_default(), MAX_BIO_BYTES)?;
-    let command = UpdateProfile {
-        index: caller.index,
-        display_name: display_name.map(str::to_owned),
-        bio: bio.map(str::to_owned),
-        write,
-        now: service.host.get_time().wall,
-    };
-    service.propose_change(WriteRequest::new(caller, key.zip(write)), command).await?;
-    get_profile(service, caller, caller).await.map_err(Error::into_unknown_outcome)
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let Caller { service, account, .. } = caller;
+        // An earlier version may have stored this very write.
+        if id.is_repeat(&*service.host.read_cell(account.cell)?) != Ok(true) {
+            normalize_name("display_name", self.display_name.unwrap_or_default())?;
+        }
+        let command = UpdateProfile {
+            index: account.index,
+            display_name: self.display_name.map(str::to_owned),
+            bio: self.bio.map(str::to_owned),
+            write: id.get_fingerprint(),
+            now: service.host.get_time().wall,
+        };
+        service.propose_write(&id, command).await?;
+        let profile = get_profile(service, account, account).await;
+        profile.map(Response::Profile).map_err(Error::into_unknown_outcome)
+    }
 }

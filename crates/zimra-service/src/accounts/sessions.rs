@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Location, LocationError};
-use zimra_protocol::api::{Credentials, Password, Request, SessionInfo};
+use zimra_protocol::api::{Credentials, Password, Response, SessionInfo};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token,
@@ -14,17 +14,16 @@ use zimra_social::accounts::{
     AccountLimit, CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, PasswordCheck,
     PasswordHash, RevokeSession, SourceHash,
 };
-use zimra_social::streams::ResultKind;
+use zimra_social::streams::{ResultKind, ResultQuery};
 use zimra_social::{Command, TypedRequest};
 
-use super::authentication::{admit_request, authenticate_revocation_token};
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
 use super::{GetPasswordHash, take_account_token};
 use crate::Service;
-use crate::results::{WriteRequest, to_write_request};
 use crate::service::require_output;
 use crate::validation::{create_field_error, normalize_handle};
+use crate::writes::{Caller, WriteId, WriteOperation};
 
 /// Asks an account's home cell to open a session, once for each `key`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,11 +190,12 @@ pub(super) async fn commit_sign_in(
     CommitSignIn { command, key }: &CommitSignIn,
 ) -> Result<u32, Error> {
     let account = AccountKey { cell, index: command.sign_in.index };
-    let request = WriteRequest::new(account, Some((key, ("sign-in", key))));
+    let (location, now) = ((account, ResultKind::Changes), service.host.get_time().wall);
     service.advance_clock(cell);
     // Anybody can send a wrong password, which must not make the owner's writes search the archive.
-    let query = request.to_query(service, ResultKind::Changes).map(|it| it.with_scope(&"sign-in"));
-    let outcome = service.propose_with_query(cell, query, command.clone()).await?;
+    let query =
+        ResultQuery::new(location, account, key, &("sign-in", key), now).with_scope(&"sign-in");
+    let outcome = service.propose_with_query(cell, Some(query), command.clone()).await?;
     require_output(<OpenSession as TypedRequest<Command, _>>::extract_output(outcome))
 }
 
@@ -214,35 +214,41 @@ pub(super) fn list_sessions(
     Ok(descriptions.collect())
 }
 
+pub(super) fn build_revocation(session: SessionKey) -> RevokeSession {
+    RevokeSession { index: session.account.index, session_number: session.number }
+}
+
 /// Session numbers are never reused, so a repeat at any age changes nothing.
-pub(super) async fn revoke_session(
-    service: &Service,
-    request: &Request,
-    session_id: SessionId,
-) -> Result<(), Error> {
-    let build_command =
-        |it: SessionKey| RevokeSession { index: it.account.index, session_number: it.number };
-    if let Some(session) = authenticate_revocation_token(service, request, session_id)? {
-        return service.propose_command(session.account.cell, build_command(session)).await;
+pub(super) struct SessionRevocation(SessionKey);
+
+impl<'a> WriteOperation<'a> for SessionRevocation {
+    type Input = SessionId;
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        session_id: Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let Caller { service, request, account, session_number: number, .. } = caller;
+        // A token keeps the id of its sign-in, which may be of an earlier restore generation.
+        let is_own = request.token.is_some_and(|token| token.session_id == session_id);
+        (is_own.then_some(SessionKey { account, number }))
+            .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
+            .filter(|session| session.account == account)
+            .map(|session| (Self(session), WriteId::from_request(caller)))
+            .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))
     }
-    let caller = admit_request(service, request)?;
-    // A token keeps the id of its sign-in, which may be of an earlier restore generation.
-    let is_own = request.token.is_some_and(|token| token.session_id == session_id);
-    let session = (is_own.then_some(caller))
-        .or_else(|| service.shared.cipher.decrypt_current_session(session_id))
-        .filter(|session| session.account == caller.account)
-        .ok_or_else(|| Error::new(ErrorCode::NotFound, "the session does not exist"))?;
-    let AccountKey { cell, index } = caller.account;
-    if service
-        .host
-        .read_cell(cell)?
-        .accounts
-        .require_account(index)?
-        .get_session(session.number)
-        .is_none()
-    {
-        // `admit_request` exempts revocations, but one without effect stores a result too.
-        take_account_token(service, caller.account, AccountLimit::Writes)?;
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let (Caller { service, account, .. }, Self(session)) = (caller, self);
+        let is_open =
+            (service.host.read_cell(account.cell)?.accounts.require_account(account.index)?)
+                .get_session(session.number)
+                .is_some();
+        if !is_open {
+            // `admit_request` exempts revocations, but one without effect stores a result too.
+            take_account_token(service, account, AccountLimit::Writes)?;
+        }
+        service.propose_write(&id, build_revocation(session)).await.map(|_| Response::Done)
     }
-    service.propose_success(to_write_request(caller.account, request), build_command(session)).await
 }

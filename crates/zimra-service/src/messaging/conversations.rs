@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 use futures::future::{try_join, try_join3};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{
-    AccountSummary, Conversation, ConversationKind, Member, MessageRange, Request, Response,
+    AccountSummary, Conversation, ConversationKind, Member, MessageRange, Response,
 };
-use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error, ErrorCode, IdempotencyKey};
-use zimra_social::accounts::{AccountLimit, WriteFingerprint};
+use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_social::accounts::AccountLimit;
 use zimra_social::messaging::{
     Barrier, CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
     is_live_message, locate_group,
 };
 use zimra_social::outbox::DeliveryClass;
+use zimra_social::streams::ResultKind;
+use zimra_social::{Command, TypedRequest};
 
 use super::Membership;
 use super::intents::resolve_own_sends;
@@ -24,8 +26,9 @@ use crate::Service;
 use crate::accounts::{GetSummaries, take_account_token};
 use crate::names::normalize_name;
 use crate::outbox::{check_backlog, check_wait};
-use crate::results::{KeyScope, WriteRequest};
+use crate::service::require_output;
 use crate::validation::{create_field_error, require_key};
+use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 
 /// Asks an account's home cell which records of a conversation are unread.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,66 +37,80 @@ pub struct GetReadState {
     conversation: ConversationKey,
 }
 
-pub(super) async fn create_conversation(
-    service: &Service,
-    caller: AccountKey,
-    request: &Request,
-    member_ids: &[AccountId],
-    title: Option<&str>,
-) -> Result<Response, Error> {
-    let members = normalize_members(service, caller, member_ids)
-        .map_err(|error| error.with_field("member_ids"))?;
-    let AccountKey { cell, index } = caller;
-    let now = service.host.get_time();
-    let conversation = match (members.as_slice(), title) {
-        ([], None) => {
-            let detail = "member_ids must name another account, unless there is a title";
-            return Err(create_field_error("member_ids", detail));
-        }
-        (&[peer], None) => {
-            let conversation = ConversationKey::from_pair(caller, peer);
-            let is_open = || Ok(get_row(Membership { service, caller, conversation })?.is_some());
-            let was_open = is_open()?;
-            if !was_open {
-                take_conversation_token(service, caller, is_open).await?;
-            }
-            let request = build_direct_request(caller, peer, request.idempotency_key.as_ref());
-            let command = OpenDirect { index, peer, now: now.wall };
-            let write = service.propose_write(request, command);
-            if was_open {
-                // The command only looks for a refusal, which can take a round trip to the archive.
-                let read = finish_creation(Membership { service, caller, conversation });
-                return Ok(try_join(write, read).await?.1);
-            }
-            write.await?;
-            conversation
-        }
-        (_, title) => {
-            let title = title.unwrap_or_default().trim().to_owned();
-            let key = require_key(request)?;
-            let write = KeyScope::GroupCreation.build_fingerprint(key, &(&members, &title));
-            let command = CreateGroup { index, members, title, write, now: now.wall };
-            let locate = || locate_group(&*service.host.read_cell(cell)?, &command);
-            let (group, is_repeat) = locate()?;
-            if !is_repeat {
-                normalize_name("title", &command.title)?;
-                check_wait(service, group)?;
-                let cells = command.members.iter().map(|member| member.cell);
-                check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
-                take_conversation_token(service, caller, || Ok(locate()?.1)).await?;
-            }
-            service.propose_write(WriteRequest::new(caller, Some((key, write))), command).await?
-        }
-    };
-    finish_creation(Membership { service, caller, conversation }).await
+pub(super) enum ConversationCreation {
+    Direct { peer: AccountKey },
+    Group { members: Vec<AccountKey>, title: String },
 }
 
-pub(super) fn build_direct_request(
-    caller: AccountKey,
-    peer: AccountKey,
-    key: Option<&IdempotencyKey>,
-) -> WriteRequest<'_, (&IdempotencyKey, ConversationKey)> {
-    WriteRequest::new(caller, key.map(|key| (key, (key, ConversationKey::from_pair(caller, peer)))))
+impl<'a> WriteOperation<'a> for ConversationCreation {
+    type Input = (&'a [AccountId], Option<&'a str>);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (member_ids, title): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let members = normalize_members(caller.service, caller.account, member_ids)
+            .map_err(|error| error.with_field("member_ids"))?;
+        match (members.as_slice(), title) {
+            ([], None) => {
+                let detail = "member_ids must name another account, unless there is a title";
+                Err(create_field_error("member_ids", detail))
+            }
+            (&[peer], None) => {
+                let conversation = ConversationKey::from_pair(caller.account, peer);
+                let id = WriteId::new(caller, ResultKind::Refusals, |key| (key, conversation));
+                Ok((Self::Direct { peer }, id))
+            }
+            _ => {
+                require_key(caller.key)?;
+                let title = title.unwrap_or_default().trim().to_owned();
+                let id =
+                    WriteId::in_scope(caller, KeyScope::GroupCreations, &(), &(&members, &title));
+                Ok((Self::Group { members, title }, id))
+            }
+        }
+    }
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let Caller { service, account: caller @ AccountKey { cell, index }, .. } = caller;
+        let now = service.host.get_time().wall;
+        let conversation = match self {
+            Self::Direct { peer } => {
+                let conversation = ConversationKey::from_pair(caller, peer);
+                let is_open =
+                    || Ok(get_row(Membership { service, caller, conversation })?.is_some());
+                let was_open = is_open()?;
+                if !was_open {
+                    take_conversation_token(service, caller, is_open).await?;
+                }
+                let write = service.propose_write(&id, OpenDirect { index, peer, now });
+                if was_open {
+                    // The command only looks for a refusal, which can take a round trip to the archive.
+                    let read = finish_creation(Membership { service, caller, conversation });
+                    return Ok(try_join(write, read).await?.1);
+                }
+                write.await?;
+                conversation
+            }
+            Self::Group { members, title } => {
+                let write = id.get_fingerprint().ok_or(ErrorCode::Internal)?;
+                let locate = || locate_group(&*service.host.read_cell(cell)?, index, write);
+                let (group, is_repeat) = locate()?;
+                if !is_repeat {
+                    normalize_name("title", &title)?;
+                    check_wait(service, group)?;
+                    let cells = members.iter().map(|member| member.cell);
+                    check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
+                    take_conversation_token(service, caller, || Ok(locate()?.1)).await?;
+                }
+                let command = CreateGroup { index, members, title, write, now };
+                let outcome = service.propose_write(&id, command).await?;
+                require_output(<CreateGroup as TypedRequest<Command, _>>::extract_output(outcome))?
+            }
+        };
+        finish_creation(Membership { service, caller, conversation }).await
+    }
 }
 
 /// Returns the reply for a conversation that exists.
@@ -125,7 +142,7 @@ async fn take_conversation_token(
 }
 
 /// Returns the distinct accounts other than `caller`, in the order of their ids.
-pub(super) fn normalize_members(
+fn normalize_members(
     service: &Service,
     caller: AccountKey,
     member_ids: &[AccountId],
@@ -221,24 +238,36 @@ pub(super) fn build_conversation(
     })
 }
 
-pub(super) async fn mark_read(
-    membership: Membership<'_>,
-    key: Option<&IdempotencyKey>,
-    sequence: u64,
-) -> Result<Response, Error> {
-    let Membership { service, caller, conversation } = membership;
-    if get_row(membership)?.is_none_or(|row| row.progress.last_sequence < sequence) {
-        // The notice of `sequence` may be in flight. The command stores the refusal of a non-member.
-        let page =
-            read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await;
-        if let Some(error) = page.err().filter(|error| error.code != ErrorCode::NotFound) {
-            return Err(error);
-        }
+pub(super) struct ReadPositionUpdate<'a>(Membership<'a>, u64);
+
+impl<'a> WriteOperation<'a> for ReadPositionUpdate<'a> {
+    type Input = (ConversationId, u64);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (id, sequence): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let membership = Membership::from_caller(caller, id)?;
+        let id =
+            WriteId::in_scope(caller, KeyScope::ReadPositions, &membership.conversation, &sequence);
+        Ok((Self(membership, sequence), id))
     }
-    let write = key.map(|key| WriteFingerprint::new(key, &conversation, &sequence));
-    let command = MarkRead { index: caller.index, conversation, sequence, write };
-    service.propose_write(WriteRequest::new(caller, key.zip(write)), command).await?;
-    Ok(Response::Done)
+
+    async fn apply_write(self, _: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let Self(membership @ Membership { service, caller, conversation }, sequence) = self;
+        if get_row(membership)?.is_none_or(|row| row.progress.last_sequence < sequence) {
+            // The notice of `sequence` may be in flight. The command stores the refusal of a non-member.
+            let page =
+                read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await;
+            if let Some(error) = page.err().filter(|error| error.code != ErrorCode::NotFound) {
+                return Err(error);
+            }
+        }
+        let command =
+            MarkRead { index: caller.index, conversation, sequence, write: id.get_fingerprint() };
+        service.propose_write(&id, command).await.map(|_| Response::Done)
+    }
 }
 
 fn get_row(membership: Membership<'_>) -> Result<Option<Row>, Error> {

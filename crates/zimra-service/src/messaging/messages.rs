@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_orbit::Location;
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response};
 use zimra_protocol::{
-    AccountKey, CellId, ConversationKey, Error, ErrorCode, IdempotencyKey, Timestamp,
+    AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode, Timestamp,
 };
 use zimra_social::messaging::{
     AppendMessage, Content, RefuseMessage, View, decode_content, encode_text, find_peer_names,
@@ -20,39 +20,20 @@ use super::views::merge_view;
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::{check_limit, check_text};
+use crate::writes::{Caller, NewRecord, WriteOperation};
 
 /// Up to this distance, a send has the latency target of a local one, whatever its route.
 const LOCAL_DISTANCE_KM: f64 = 300.0;
 
 /// Asks a conversation's home cell to append a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreMessage {
-    conversation: ConversationKey,
-    sender: AccountKey,
-    key: IdempotencyKey,
-    body: Body,
-}
+pub struct StoreMessage(ConversationKey, NewRecord);
 
 /// Asks the home cell of `sender` whether it has a block with each of `recipients`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AreAllBlocked {
     pub(super) sender: AccountKey,
     pub(super) recipients: Vec<AccountKey>,
-}
-
-/// Asks a conversation's home cell to refuse this message, unless it has accepted its key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SettleMessage(pub(super) StoreMessage);
-
-impl StoreMessage {
-    pub(super) fn new(membership: Membership<'_>, key: &IdempotencyKey, text: &str) -> Self {
-        let Membership { caller: sender, conversation, .. } = membership;
-        Self { conversation, sender, key: key.clone(), body: encode_text(text) }
-    }
-
-    fn into_record(self, created_at: Timestamp) -> Record {
-        Record { sender: self.sender, idempotency_key: Some(self.key), created_at, body: self.body }
-    }
 }
 
 /// The reply to [`StoreMessage`]. It omits the text, which the caller has.
@@ -66,28 +47,47 @@ pub struct StoredMessage {
     receipt: Receipt,
 }
 
-pub(super) async fn send_message(
-    membership: Membership<'_>,
-    key: &IdempotencyKey,
-    text: &str,
-) -> Result<Response, Error> {
-    check_text(text)?;
-    let Membership { service, caller, conversation } = membership;
-    let message = StoreMessage::new(membership, key, text);
-    let stored = if conversation.get_home_cell() == caller.cell {
-        if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
-            && (service.host.peek_cell(caller.cell))
-                .is_some_and(|state| needs_deletion_check(&state, caller, peer))
-        {
-            Box::pin(check_peer(service, caller, peer)).await?;
-        }
-        append_message(service, message).await?
-    } else {
-        Box::pin(send_to_other_cell(membership, message)).await?
-    };
-    service.messaging.send_count.update(|count| count + 1);
-    let message = build_message(membership, stored.sequence, &stored.record)?;
-    Ok(Response::Message(message, Some(stored.receipt)))
+pub(super) struct MessageSend<'a>(Membership<'a>);
+
+impl<'a> WriteOperation<'a> for MessageSend<'a> {
+    type Input = (ConversationId, &'a str);
+    type Identity = (ConversationKey, NewRecord);
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (id, text): Self::Input,
+    ) -> Result<(Self, Self::Identity), Error> {
+        let membership = Membership::from_caller(caller, id)?;
+        check_text(text)?;
+        Ok((
+            Self(membership),
+            (membership.conversation, NewRecord::new(caller, encode_text(text))?),
+        ))
+    }
+
+    async fn apply_write(
+        self,
+        _: Caller<'a>,
+        (_, record): Self::Identity,
+    ) -> Result<Response, Error> {
+        let membership @ Membership { service, caller, conversation } = self.0;
+        let message = StoreMessage(conversation, record);
+        let stored = if conversation.get_home_cell() == caller.cell {
+            if let Some(peer) =
+                conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
+                && (service.host.peek_cell(caller.cell))
+                    .is_some_and(|state| needs_deletion_check(&state, caller, peer))
+            {
+                Box::pin(check_peer(service, caller, peer)).await?;
+            }
+            append_message(service, message).await?
+        } else {
+            Box::pin(send_to_other_cell(membership, message)).await?
+        };
+        service.messaging.send_count.update(|count| count + 1);
+        let message = build_message(membership, stored.sequence, &stored.record)?;
+        Ok(Response::Message(message, Some(stored.receipt)))
+    }
 }
 
 /// Closes the conversation with `peer` if that is deleted, and fetches its names if the cell of
@@ -109,7 +109,7 @@ async fn send_to_other_cell(
     let Membership { service, conversation, .. } = membership;
     let StoredMessage { view, created_at, tombstone, receipt } =
         service.call_cell(conversation.get_home_cell(), message.clone()).await?;
-    let mut record = message.into_record(created_at);
+    let mut record = message.1.into_record(created_at);
     if let Some(tombstone) = tombstone {
         record.body = tombstone;
     }
@@ -124,15 +124,10 @@ async fn send_to_other_cell(
 /// Runs on the holder of the conversation's home cell, whose clock dates all of its messages.
 fn append_message(
     service: &Service,
-    message: StoreMessage,
+    StoreMessage(conversation, record): StoreMessage,
 ) -> impl Future<Output = Result<StoredRecord, Error>> {
-    let stream = message.conversation.into();
-    service.append_record(
-        stream,
-        message.into_record(service.host.get_time().wall),
-        None,
-        AppendMessage,
-    )
+    let record = record.into_record(service.host.get_time().wall);
+    service.append_record(conversation.into(), record, None, AppendMessage)
 }
 
 /// Like [`append_message`], but first asks the sender's cell for its blocks with `recipients`.
@@ -141,17 +136,12 @@ async fn append_unless_blocked(
     message: StoreMessage,
     recipients: Vec<AccountKey>,
 ) -> Result<StoredRecord, Error> {
-    let StoreMessage { conversation, sender, .. } = message;
+    let (conversation, sender) = (message.0, message.1.sender);
     if !service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await? {
         return append_message(service, message).await;
     }
-    let record = message.into_record(service.host.get_time().wall);
+    let record = message.1.into_record(service.host.get_time().wall);
     service.append_record(conversation.into(), record, None, RefuseMessage).await
-}
-
-pub(super) async fn settle_message(service: &Service, call: &SettleMessage) -> Result<bool, Error> {
-    let record = call.0.clone().into_record(service.host.get_time().wall);
-    service.settle_append(call.0.conversation.into(), record).await
 }
 
 pub(super) fn are_all_blocked(service: &Service, call: &AreAllBlocked) -> Result<bool, Error> {
@@ -163,14 +153,14 @@ pub(super) async fn store_message(
     service: &Service,
     message: &StoreMessage,
 ) -> Result<StoredMessage, Error> {
-    let (conversation, cell) = (message.conversation, message.conversation.get_home_cell());
+    let (conversation, cell, sender) = (message.0, message.0.get_home_cell(), message.1.sender);
     let deletion_count =
         service.host.read_cell(cell)?.messaging.conversations.get_deletion_count(conversation);
-    if is_neighbour_in_other_plane(service, cell, message.sender.cell) {
+    if is_neighbour_in_other_plane(service, cell, sender.cell) {
         service.host.expedite_round();
     }
     let recipients =
-        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, message.sender);
+        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
     let StoredRecord { sequence, record, receipt } = if recipients.is_empty() {
         append_message(service, message.clone()).await?
     } else {
@@ -182,7 +172,7 @@ pub(super) async fn store_message(
         Some(_) => service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?,
         None => service.host.read_cell(cell)?,
     };
-    let mut view = get_view(&state, conversation, message.sender)?;
+    let mut view = get_view(&state, conversation, sender)?;
     view.progress.last_sequence = sequence;
     let tombstone = record.get_payload().is_none().then_some(record.body);
     if tombstone.is_none() {

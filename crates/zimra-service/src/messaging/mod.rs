@@ -24,7 +24,6 @@ mod stream_passes;
 mod stream_position;
 #[cfg(test)]
 mod tests;
-mod used_keys;
 mod views;
 mod waiters;
 
@@ -33,10 +32,9 @@ use std::time::Duration;
 
 use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
-use zimra_social::define_requests;
 use zimra_social::messaging::{
-    CloseIntent, Effect, GroupChange, MergeNames, MergePage, ReadState, Recount, ResolveIntent,
-    SetPreview, View, create_not_found_error,
+    CloseIntent, Effect, MergeNames, MergePage, ReadState, Recount, ResolveIntent, SetPreview,
+    View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
@@ -48,18 +46,18 @@ pub(crate) use notices::{
 };
 pub(crate) use promotions::promote_members;
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
-pub(crate) use used_keys::settle_write;
 
 use crate::Service;
 use crate::accounts::admit_request;
-use crate::validation::require_key;
-use conversations::GetReadState;
-use deletions::{DeleteMessage, SettleDeletion};
+use crate::calls::define_cell_calls;
+use crate::writes::{Caller, execute_write};
+use conversations::{ConversationCreation, GetReadState, ReadPositionUpdate};
+use deletions::{DeleteMessage, MessageDeletion};
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
-use groups::{CommitChange, FindChange, SettleChange};
+use groups::{CommitChange, MemberAction, MemberChange, TitleChange};
 use intents::FindMessage;
-use messages::{AreAllBlocked, SettleMessage, StoreMessage, StoredMessage};
+use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use recounts::BuildRecount;
 use views::{ReportedView, commit_view};
@@ -77,97 +75,26 @@ pub(crate) struct WorkerState {
     remote_poll_count: Cell<u64>,
 }
 
-define_requests! {
-    Messaging: CellCall -> CellReply {
-        StoreMessage -> StoredMessage,
-        MergePage -> (),
-        SetPreview -> (),
-        GetReadState -> ReadState,
-        CloseIntent -> (),
-        FindMessage -> Option<View>,
-        DeleteMessage -> ReportedView,
-        CommitChange -> ReportedView,
-        ReadPages -> Vec<Option<Page>>,
-        PollEvents -> EventBatch,
-        EraseSender -> u64,
-        CloseDirect -> (),
-        BuildRecount -> Recount,
-        Recount -> (),
-        MergeNames -> (),
-        FindChange -> Result<bool, Error>,
-        SettleMessage -> bool,
-        AreAllBlocked -> bool,
-        SettleDeletion -> bool,
-        SettleChange -> bool,
-    }
-}
-
-pub(crate) async fn handle_cell_call(
-    service: &Service,
-    cell: CellId,
-    call: &CellCall,
-) -> Result<CellReply, Error> {
-    // The other calls are boxed, so that they do not enlarge the future of a send.
-    match call {
-        CellCall::StoreMessage(call) => {
-            messages::store_message(service, call).await.map(CellReply::StoreMessage)
-        }
-        CellCall::MergePage(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::MergePage)
-        }
-        CellCall::SetPreview(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::SetPreview)
-        }
-        CellCall::GetReadState(call) => Box::pin(conversations::get_read_state(service, call))
-            .await
-            .map(CellReply::GetReadState),
-        CellCall::CloseIntent(command) => {
-            let command = ResolveIntent(command.clone());
-            service.propose_command(cell, command).await.map(CellReply::CloseIntent)
-        }
-        CellCall::BuildRecount(call) => {
-            Box::pin(recounts::build_recount(service, call)).await.map(CellReply::BuildRecount)
-        }
-        CellCall::MergeNames(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::MergeNames)
-        }
-        CellCall::Recount(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::Recount)
-        }
-        CellCall::FindMessage(call) => {
-            Box::pin(intents::find_message(service, call)).await.map(CellReply::FindMessage)
-        }
-        CellCall::DeleteMessage(call) => {
-            Box::pin(deletions::erase_message(service, call)).await.map(CellReply::DeleteMessage)
-        }
-        CellCall::CommitChange(call) => {
-            Box::pin(groups::commit_change(service, call)).await.map(CellReply::CommitChange)
-        }
-        CellCall::AreAllBlocked(call) => {
-            messages::are_all_blocked(service, call).map(CellReply::AreAllBlocked)
-        }
-        CellCall::FindChange(call) => groups::find_change(service, call).map(CellReply::FindChange),
-        CellCall::SettleDeletion(call) => {
-            Box::pin(deletions::settle_deletion(service, call)).await.map(CellReply::SettleDeletion)
-        }
-        CellCall::SettleMessage(call) => {
-            Box::pin(messages::settle_message(service, call)).await.map(CellReply::SettleMessage)
-        }
-        CellCall::SettleChange(call) => {
-            Box::pin(groups::settle_change(service, call)).await.map(CellReply::SettleChange)
-        }
-        CellCall::ReadPages(call) => {
-            Box::pin(pages::read_local_pages(service, cell, call)).await.map(CellReply::ReadPages)
-        }
-        CellCall::EraseSender(call) => {
-            Box::pin(sender_erasure::erase_page(service, call)).await.map(CellReply::EraseSender)
-        }
-        CellCall::CloseDirect(command) => {
-            service.propose_command(cell, command.clone()).await.map(CellReply::CloseDirect)
-        }
-        CellCall::PollEvents(call) => {
-            Box::pin(events::answer_poll(service, call)).await.map(CellReply::PollEvents)
-        }
+// The calls that are no part of a send are boxed, so that they do not enlarge its future.
+define_cell_calls! {
+    Messaging(service, cell, call) {
+        StoreMessage -> StoredMessage = messages::store_message(service, call).await,
+        MergePage -> () = service.propose_command(cell, call.clone()).await,
+        SetPreview -> () = service.propose_command(cell, call.clone()).await,
+        GetReadState -> ReadState = Box::pin(conversations::get_read_state(service, call)).await,
+        CloseIntent -> () = service.propose_command(cell, ResolveIntent(call.clone())).await,
+        FindMessage -> Option<View> = Box::pin(intents::find_message(service, call)).await,
+        DeleteMessage -> ReportedView = Box::pin(deletions::erase_message(service, call)).await,
+        CommitChange -> ReportedView = Box::pin(groups::commit_change(service, call)).await,
+        ReadPages -> Vec<Option<Page>> =
+            Box::pin(pages::read_local_pages(service, cell, call)).await,
+        PollEvents -> EventBatch = Box::pin(events::answer_poll(service, call)).await,
+        EraseSender -> u64 = Box::pin(sender_erasure::erase_page(service, call)).await,
+        CloseDirect -> () = service.propose_command(cell, call.clone()).await,
+        BuildRecount -> Recount = Box::pin(recounts::build_recount(service, call)).await,
+        Recount -> () = service.propose_command(cell, call.clone()).await,
+        MergeNames -> () = service.propose_command(cell, call.clone()).await,
+        AreAllBlocked -> bool = messages::are_all_blocked(service, call),
     }
 }
 
@@ -176,47 +103,46 @@ pub(crate) async fn handle_request(
     request: &Request,
     operation: &ConversationRequest,
 ) -> Result<Response, Error> {
-    let caller = admit_request(service, request)?.account;
-    let key = request.idempotency_key.as_ref();
-    let open = |id| Membership::from_id(service, caller, id);
+    let admit_reader = || admit_request(service, request).map(|session| session.account);
+    let open = |id| Membership::from_id(service, admit_reader()?, id);
     // The other requests are boxed, so that they do not enlarge the future of a send.
     match *operation {
         ConversationRequest::SendMessage { conversation_id, ref text } => {
-            messages::send_message(open(conversation_id)?, require_key(request)?, text).await
+            execute_write::<MessageSend>(service, request, (conversation_id, text)).await
         }
         ConversationRequest::ListMessages { conversation_id, range, limit } => {
             Box::pin(messages::list_messages(open(conversation_id)?, range, limit)).await
         }
         ConversationRequest::DeleteMessage { conversation_id, sequence } => {
-            Box::pin(deletions::delete_message(open(conversation_id)?, key, sequence)).await
+            let input = (conversation_id, sequence);
+            Box::pin(execute_write::<MessageDeletion>(service, request, input)).await
         }
         ConversationRequest::CreateConversation { ref member_ids, ref title } => {
-            let title = title.as_deref();
-            Box::pin(conversations::create_conversation(
-                service, caller, request, member_ids, title,
-            ))
-            .await
+            let input = (&member_ids[..], title.as_deref());
+            Box::pin(execute_write::<ConversationCreation>(service, request, input)).await
         }
         ConversationRequest::ListConversations { position, limit, allow_unresolved } => {
-            Box::pin(lists::list_conversations(service, caller, position, limit, allow_unresolved))
+            let reader = admit_reader()?;
+            Box::pin(lists::list_conversations(service, reader, position, limit, allow_unresolved))
                 .await
         }
         ConversationRequest::GetConversation { conversation_id } => {
             Box::pin(conversations::get_conversation(open(conversation_id)?)).await
         }
         ConversationRequest::MarkRead { conversation_id, sequence } => {
-            Box::pin(conversations::mark_read(open(conversation_id)?, key, sequence)).await
+            let input = (conversation_id, sequence);
+            Box::pin(execute_write::<ReadPositionUpdate>(service, request, input)).await
         }
         ConversationRequest::SetTitle { conversation_id, ref title } => {
-            Box::pin(groups::set_title(open(conversation_id)?, key, title)).await
+            Box::pin(execute_write::<TitleChange>(service, request, (conversation_id, title))).await
         }
         ConversationRequest::AddMember { conversation_id, account_id, role } => {
-            let change = GroupChange::AddMember(service.decrypt_account(account_id)?, role);
-            Box::pin(groups::change_group(open(conversation_id)?, key, change)).await
+            let input = (conversation_id, account_id, MemberAction::Add(role));
+            Box::pin(execute_write::<MemberChange>(service, request, input)).await
         }
         ConversationRequest::RemoveMember { conversation_id, account_id } => {
-            let change = GroupChange::RemoveMember(service.decrypt_account(account_id)?);
-            Box::pin(groups::change_group(open(conversation_id)?, key, change)).await
+            let input = (conversation_id, account_id, MemberAction::Remove);
+            Box::pin(execute_write::<MemberChange>(service, request, input)).await
         }
     }
 }
@@ -231,6 +157,10 @@ struct Membership<'a> {
 }
 
 impl<'a> Membership<'a> {
+    fn from_caller(caller: Caller<'a>, id: ConversationId) -> Result<Self, Error> {
+        Self::from_id(caller.service, caller.account, id)
+    }
+
     fn from_id(
         service: &'a Service,
         caller: AccountKey,

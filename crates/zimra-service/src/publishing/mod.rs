@@ -42,16 +42,17 @@ pub(crate) use notices::{accept_attachment, build_envelopes};
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 pub(crate) use pending_follows::is_follow_pending;
-use posts::StorePost;
-pub(crate) use posts::settle_post;
+use posts::{PostCreation, PostDeletion, StorePost};
 use readers::ActiveReaders;
-use relations::{PrepareFollow, ReadHead};
+use relations::{BlockChange, FollowChange, PrepareFollow, ReadHead};
 use replies::{ReadReplyLinks, ReplyLinks};
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
 use crate::Service;
 use crate::accounts::admit_request;
+use crate::calls::define_cell_calls;
+use crate::writes::execute_write;
 
 pub(crate) struct WorkerState {
     cache: RefCell<PostCache>,
@@ -100,94 +101,58 @@ pub(crate) async fn handle_request(
     request: &Request,
     operation: &PostRequest,
 ) -> Result<Response, Error> {
-    let caller = admit_request(service, request)?.account;
+    let admit_reader = || admit_request(service, request).map(|session| session.account);
     let decrypt_post = |post_id| posts::decrypt_post(service, post_id);
-    Ok(match *operation {
+    match *operation {
         PostRequest::GetFeed { position, limit } => {
-            feed::get_feed(service, caller, position, limit).await?
+            feed::get_feed(service, admit_reader()?, position, limit).await
         }
         PostRequest::CreatePost { ref text, reply_to } => {
-            posts::create_post(service, caller, request, text, reply_to).await?
+            execute_write::<PostCreation>(service, request, (text, reply_to)).await
         }
         PostRequest::GetPost { post_id } => {
-            Response::Post(posts::get_post(service, caller, decrypt_post(post_id)?).await?, None)
+            let post = posts::get_post(service, admit_reader()?, decrypt_post(post_id)?).await?;
+            Ok(Response::Post(post, None))
         }
         PostRequest::DeletePost { post_id } => {
-            posts::delete_post(service, caller, request, decrypt_post(post_id)?).await?;
-            Response::Done
+            execute_write::<PostDeletion>(service, request, post_id).await
         }
         PostRequest::ListReplies { post_id, page } => {
-            let parent = decrypt_post(post_id)?;
-            Response::Posts(replies::list_replies(service, caller, parent, page).await?)
+            let (reader, parent) = (admit_reader()?, decrypt_post(post_id)?);
+            replies::list_replies(service, reader, parent, page).await.map(Response::Posts)
         }
         PostRequest::ListPosts { account_id, page } => {
-            let author = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
-            Response::Posts(lists::list_posts(service, caller, author, page).await?)
+            let reader = admit_reader()?;
+            let author = account_id.map_or(Ok(reader), |id| service.decrypt_account(id))?;
+            lists::list_posts(service, reader, author, page).await.map(Response::Posts)
         }
         PostRequest::SetFollowing { account_id, is_following } => {
-            relations::set_following(service, caller, request, account_id, is_following).await?;
-            Response::Done
+            execute_write::<FollowChange>(service, request, (account_id, is_following)).await
         }
         PostRequest::ListFollowing { page } => {
-            Response::Accounts(relations::list_following(service, caller, page).await?)
+            relations::list_following(service, admit_reader()?, page).await.map(Response::Accounts)
         }
         PostRequest::SetBlocked { account_id, is_blocked } => {
-            relations::set_blocked(service, caller, request, account_id, is_blocked).await?;
-            Response::Done
+            execute_write::<BlockChange>(service, request, (account_id, is_blocked)).await
         }
         PostRequest::ListBlocks { page } => {
-            Response::Accounts(relations::list_blocks(service, caller, page).await?)
+            relations::list_blocks(service, admit_reader()?, page).await.map(Response::Accounts)
         }
-    })
-}
-
-define_requests! {
-    Publishing: CellCall -> CellReply {
-        FetchPosts -> Vec<FetchedPost>,
-        ReadHead -> AuthorHead,
-        ReadPostPage -> PostPage,
-        ReadReplyLinks -> ReplyLinks,
-        CommitNotice -> (),
-        CommitHeads -> (),
-        StorePost -> Response,
-        PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>),
-        FetchParent -> FetchedParent,
     }
 }
 
-pub(crate) async fn handle_cell_call(
-    service: &Service,
-    cell: CellId,
-    call: &CellCall,
-) -> Result<CellReply, Error> {
-    match call {
-        CellCall::FetchPosts(FetchPosts(keys)) => {
-            fetch::read_local_posts(service, cell, keys).await.map(CellReply::FetchPosts)
-        }
-        CellCall::FetchParent(FetchParent(key)) => {
-            fetch::read_local_parent(service, *key).await.map(CellReply::FetchParent)
-        }
-        CellCall::ReadHead(ReadHead(author)) => {
-            lists::read_head(service, *author).map(CellReply::ReadHead)
-        }
-        CellCall::PrepareFollow(call) => {
-            relations::prepare_follow(service, call).map(CellReply::PrepareFollow)
-        }
-        CellCall::ReadPostPage(call) => {
-            lists::read_post_page(service, call).await.map(CellReply::ReadPostPage)
-        }
-        CellCall::ReadReplyLinks(call) => {
-            replies::read_reply_links(service, call).await.map(CellReply::ReadReplyLinks)
-        }
-        CellCall::CommitHeads(call) => {
-            fetch::commit_local_heads(service, call).await.map(CellReply::CommitHeads)
-        }
-        CellCall::StorePost(call) => {
-            posts::store_post(service, call).await.map(CellReply::StorePost)
-        }
-        CellCall::CommitNotice(call) => {
-            notices::commit_notice(service, cell, call).await.map(CellReply::CommitNotice)
-        }
+define_cell_calls! {
+    Publishing(service, cell, call) {
+        FetchPosts -> Vec<FetchedPost> = fetch::read_local_posts(service, cell, &call.0).await,
+        ReadHead -> AuthorHead = lists::read_head(service, call.0),
+        ReadPostPage -> PostPage = lists::read_post_page(service, call).await,
+        ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await,
+        CommitNotice -> () = notices::commit_notice(service, cell, call).await,
+        CommitHeads -> () = fetch::commit_local_heads(service, call).await,
+        StorePost -> Response = posts::store_post(service, call).await,
+        PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>) =
+            relations::prepare_follow(service, call),
+        FetchParent -> FetchedParent = fetch::read_local_parent(service, call.0).await,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{Post, Request, Response};
+use zimra_protocol::api::{Post, Response};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
 use zimra_social::Command;
@@ -17,8 +17,8 @@ use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::outbox::check_backlog;
 use crate::records::{AppendSearches, StoredRecord};
-use crate::results::to_write_request;
-use crate::validation::{check_text, require_key};
+use crate::validation::check_text;
+use crate::writes::{Caller, NewRecord, WriteId, WriteOperation};
 
 fn create_not_found_error() -> Error {
     Error::new(ErrorCode::NotFound, "the post does not exist")
@@ -28,48 +28,37 @@ pub(super) fn decrypt_post(service: &Service, post_id: PostId) -> Result<PostKey
     service.shared.cipher.decrypt_post(post_id).ok_or_else(create_not_found_error)
 }
 
-/// Returns the record of a new post, and its parent.
-fn build_record(
-    service: &Service,
-    author: AccountKey,
-    request: &Request,
-    text: &str,
-    reply_to: Option<PostId>,
-) -> Result<(Record, Option<PostKey>), Error> {
-    check_text(text)?;
-    let idempotency_key = Some(require_key(request)?.clone());
-    let reply_to = (reply_to.map(|post_id| decrypt_post(service, post_id)).transpose())
-        .map_err(|error| error.with_field("reply_to"))?;
-    let (created_at, body) =
-        (service.host.get_time().wall, PostContent { reply_to, text }.to_body());
-    Ok((Record { sender: author, idempotency_key, created_at, body }, reply_to))
+pub(super) struct PostCreation {
+    reply_to: Option<PostKey>,
 }
 
-/// Returns whether `author` has a post with the key of `request`. If not, no [`StorePost`] adds it.
-pub(crate) async fn settle_post(
-    service: &Service,
-    author: AccountKey,
-    request: &Request,
-    text: &str,
-    reply_to: Option<PostId>,
-) -> Result<bool, Error> {
-    let (record, _) = build_record(service, author, request, text, reply_to)?;
-    service.settle_append(StreamKey::Posts(author), record).await
-}
+impl<'a> WriteOperation<'a> for PostCreation {
+    type Input = (&'a str, Option<PostId>);
+    type Identity = (StreamKey, NewRecord);
 
-pub(super) async fn create_post(
-    service: &Service,
-    author: AccountKey,
-    request: &Request,
-    text: &str,
-    reply_to: Option<PostId>,
-) -> Result<Response, Error> {
-    let (record, reply_to) = build_record(service, author, request, text, reply_to)?;
-    match reply_to {
-        Some(parent) => Box::pin(create_reply(service, record, parent)).await,
-        None => {
-            store_post(service, &StorePost { record, is_parent_missing: false, searches: None })
-                .await
+    fn prepare_write(
+        caller: Caller<'a>,
+        (text, reply_to): Self::Input,
+    ) -> Result<(Self, Self::Identity), Error> {
+        check_text(text)?;
+        let reply_to = (reply_to.map(|post_id| decrypt_post(caller.service, post_id)).transpose())
+            .map_err(|error| error.with_field("reply_to"))?;
+        let record = NewRecord::new(caller, PostContent { reply_to, text }.to_body())?;
+        Ok((Self { reply_to }, (StreamKey::Posts(caller.account), record)))
+    }
+
+    async fn apply_write(
+        self,
+        Caller { service, .. }: Caller<'a>,
+        (_, record): Self::Identity,
+    ) -> Result<Response, Error> {
+        let record = record.into_record(service.host.get_time().wall);
+        match self.reply_to {
+            Some(parent) => Box::pin(create_reply(service, record, parent)).await,
+            None => {
+                store_post(service, &StorePost { record, is_parent_missing: false, searches: None })
+                    .await
+            }
         }
     }
 }
@@ -162,17 +151,26 @@ pub(super) async fn get_post(
     find_post(service, reader, post).await?.ok_or_else(create_not_found_error)
 }
 
-pub(super) async fn delete_post(
-    service: &Service,
-    caller: AccountKey,
-    request: &Request,
-    post: PostKey,
-) -> Result<(), Error> {
-    if post.author != caller {
-        return Err(Error::new(ErrorCode::Forbidden, "only its author may delete a post"));
+pub(super) struct PostDeletion(PostKey);
+
+impl<'a> WriteOperation<'a> for PostDeletion {
+    type Input = PostId;
+    type Identity = WriteId;
+
+    fn prepare_write(caller: Caller<'a>, post_id: Self::Input) -> Result<(Self, WriteId), Error> {
+        let post = decrypt_post(caller.service, post_id)?;
+        if post.author != caller.account {
+            return Err(Error::new(ErrorCode::Forbidden, "only its author may delete a post"));
+        }
+        Ok((Self(post), WriteId::from_request(caller)))
     }
-    let record = service.read_record(StreamKey::Posts(caller), post.sequence.into()).await?;
-    let is_live = record.ok_or_else(create_not_found_error)?.get_payload().is_some();
-    let command = if is_live { DeletePost(post).into() } else { Command::NoOperation };
-    service.propose_success(to_write_request(caller, request), command).await
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let (service, Self(post)) = (caller.service, self);
+        let record =
+            service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
+        let is_live = record.ok_or_else(create_not_found_error)?.get_payload().is_some();
+        let command = if is_live { DeletePost(post).into() } else { Command::NoOperation };
+        service.propose_write(&id, command).await.map(|_| Response::Done)
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{AccountSummary, Page, PageQuery, Request};
+use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
 use zimra_social::outbox;
 use zimra_social::publishing::{AuthorHead, SetBlocked, SetFollowing, Topic, build_notice};
@@ -14,8 +14,8 @@ use zimra_social::publishing::{AuthorHead, SetBlocked, SetFollowing, Topic, buil
 use super::notices::CommitNotice;
 use super::{feed, lists, notices};
 use crate::Service;
-use crate::results::{KeyScope, WriteRequest};
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
+use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 
 /// How long a follow or unfollow waits for the author's follower count, which is allowed to lag.
 const FOLLOWER_COUNT_TIMEOUT: Duration = Duration::from_millis(400);
@@ -42,77 +42,106 @@ pub(super) fn prepare_follow(
     Ok((lists::read_head(service, author)?, notice))
 }
 
-/// Returns the other account of a relation, or `None` for removing one with the caller itself.
+/// Returns the other account of a relation. Only a removal, which has no effect, may name the caller.
 fn resolve_target(
-    service: &Service,
-    caller: AccountKey,
+    caller: Caller<'_>,
     account_id: AccountId,
     is_added: bool,
-) -> Result<Option<AccountKey>, Error> {
-    let target = service.decrypt_account(account_id)?;
-    if target == caller && is_added {
+) -> Result<AccountKey, Error> {
+    let target = caller.service.decrypt_account(account_id)?;
+    if target == caller.account && is_added {
         return Err(create_field_error("account_id", "an account cannot follow or block itself"));
     }
-    Ok((target != caller).then_some(target))
+    Ok(target)
 }
 
-pub(super) async fn set_following(
-    service: &Service,
-    follower: AccountKey,
-    request: &Request,
-    account_id: AccountId,
+pub(super) struct FollowChange {
+    author: AccountKey,
     is_following: bool,
-) -> Result<(), Error> {
-    let Some(author) = resolve_target(service, follower, account_id, is_following)? else {
-        return Ok(());
-    };
-    let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
-    let head = if is_following {
-        let (head, notice) =
-            service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
-        if let Some(notice) = notice {
-            // If it arrived after the follow, the notice of an earlier block would end that.
-            notices::commit_notice(service, follower.cell, &notice).await?;
-        }
-        Some(head)
-    } else {
-        None
-    };
-    let fingerprint = (request.idempotency_key.as_ref())
-        .map(|key| KeyScope::Follow(author).build_fingerprint(key, &is_following));
-    let now = service.host.get_time().wall;
-    let command = SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
-    let identity = request.idempotency_key.as_ref().zip(fingerprint);
-    service.propose_change(WriteRequest::new(follower, identity), command).await?;
-    drop(pending_follow);
-    let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
-    if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
-        feed::prefetch_first_page(service, follower);
-    }
-    // The outbox delivers the count if this attempt fails.
-    let delivery = notices::deliver_topic(service, follower.cell, Topic::FollowerCount { author });
-    select(pin!(delivery), service.sleep_for(FOLLOWER_COUNT_TIMEOUT)).await;
-    Ok(())
 }
 
-pub(super) async fn set_blocked(
-    service: &Service,
-    blocker: AccountKey,
-    request: &Request,
-    account_id: AccountId,
+impl<'a> WriteOperation<'a> for FollowChange {
+    type Input = (AccountId, bool);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (id, is_following): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let author = resolve_target(caller, id, is_following)?;
+        let id = WriteId::in_scope(caller, KeyScope::Account, &("follow", author), &is_following);
+        Ok((Self { author, is_following }, id))
+    }
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let (Caller { service, account: follower, .. }, Self { author, is_following }) =
+            (caller, self);
+        if author == follower {
+            return Ok(Response::Done);
+        }
+        let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
+        let head = if is_following {
+            let (head, notice) =
+                service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
+            if let Some(notice) = notice {
+                // If it arrived after the follow, the notice of an earlier block would end that.
+                notices::commit_notice(service, follower.cell, &notice).await?;
+            }
+            Some(head)
+        } else {
+            None
+        };
+        let (fingerprint, now) = (id.get_fingerprint(), service.host.get_time().wall);
+        let command =
+            SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
+        service.propose_write(&id, command).await?;
+        drop(pending_follow);
+        let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);
+        if service.publishing.readers.borrow().is_any_active(follower.cell, indexes, now) {
+            feed::prefetch_first_page(service, follower);
+        }
+        // The outbox delivers the count if this attempt fails.
+        let delivery =
+            notices::deliver_topic(service, follower.cell, Topic::FollowerCount { author });
+        select(pin!(delivery), service.sleep_for(FOLLOWER_COUNT_TIMEOUT)).await;
+        Ok(Response::Done)
+    }
+}
+
+pub(super) struct BlockChange {
+    target: AccountKey,
     is_blocked: bool,
-) -> Result<(), Error> {
-    let Some(target) = resolve_target(service, blocker, account_id, is_blocked)? else {
-        return Ok(());
-    };
-    let fingerprint = (request.idempotency_key.as_ref())
-        .map(|key| KeyScope::Block(target).build_fingerprint(key, &is_blocked));
-    let (blocker_index, now) = (blocker.index, service.host.get_time().wall);
-    let command = SetBlocked { blocker_index, target, is_blocked, fingerprint, now };
-    let identity = request.idempotency_key.as_ref().zip(fingerprint);
-    service.propose_change(WriteRequest::new(blocker, identity), command).await?;
-    // The target's cell enforces the block too, so it commits before the acknowledgement.
-    notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target }).await
+}
+
+impl<'a> WriteOperation<'a> for BlockChange {
+    type Input = (AccountId, bool);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (id, is_blocked): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let target = resolve_target(caller, id, is_blocked)?;
+        let id = WriteId::in_scope(caller, KeyScope::Account, &("block", target), &is_blocked);
+        Ok((Self { target, is_blocked }, id))
+    }
+
+    async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
+        let (Caller { service, account: blocker, .. }, Self { target, is_blocked }) =
+            (caller, self);
+        if target == blocker {
+            return Ok(Response::Done);
+        }
+        let (blocker_index, fingerprint, now) =
+            (blocker.index, id.get_fingerprint(), service.host.get_time().wall);
+        service
+            .propose_write(&id, SetBlocked { blocker_index, target, is_blocked, fingerprint, now })
+            .await?;
+        // The target's cell enforces the block too, so it commits before the acknowledgement.
+        notices::deliver_topic(service, blocker.cell, Topic::Block { blocker_index, target })
+            .await?;
+        Ok(Response::Done)
+    }
 }
 
 /// Lists in slot order. An order by account key would reveal which accounts share a home cell.

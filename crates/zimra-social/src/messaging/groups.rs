@@ -17,25 +17,26 @@ use crate::accounts::WriteFingerprint;
 use crate::streams::Record;
 use crate::{CellState, Effects, Rules, Shared};
 
-/// Returns the key of the group that `command` creates, and whether it already exists.
+/// Returns the key of the group that the account `index` creates by `write`, and whether it already exists.
 ///
 /// The group's number is the first free one from its key's hash on, so a retry finds the group at
 /// any age without an index of keys. Each forced recovery changes the hash, so that a key that is
 /// used again does not name a lost group.
 pub fn locate_group(
     state: &CellState,
-    command: &CreateGroup,
+    index: u32,
+    write: WriteFingerprint,
 ) -> Result<(ConversationKey, bool), Error> {
-    let creator = AccountKey { cell: state.cell, index: command.index };
+    let creator = AccountKey { cell: state.cell, index };
     let groups = &state.messaging.conversations.groups;
-    let first_hash = u64::from_le_bytes(command.write.key_hash);
+    let first_hash = u64::from_le_bytes(write.key_hash);
     let hashes = std::iter::successors(Some(first_hash), |&hash| Some(hash_integer(hash)));
     let mut number = 0;
     for hash in hashes.take(1 + usize::from(state.streams.gaps.count_recoveries())) {
         number = hash as u32;
         while let Some(group) = groups.get(&ConversationKey::Group { creator, number }) {
             if let Some(creation) = &group.creation
-                && command.write.is_repeat_of(creation)?
+                && write.is_repeat_of(creation)?
             {
                 return Ok((ConversationKey::Group { creator, number }, true));
             }
@@ -50,7 +51,7 @@ pub(super) fn create_group(
     command: &CreateGroup,
     effects: &mut Effects,
 ) -> Result<ConversationKey, Error> {
-    let (conversation, is_repeat) = locate_group(state, command)?;
+    let (conversation, is_repeat) = locate_group(state, command.index, command.write)?;
     if is_repeat {
         return Ok(conversation);
     }

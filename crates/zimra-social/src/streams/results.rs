@@ -83,10 +83,21 @@ impl ResultQuery {
     /// `identity` covers the `key`, target and content of the write of `sender`. The result is
     /// stored under `owner`, in the cell that applies the write.
     pub fn new(
-        (owner, kind): (AccountKey, ResultKind),
+        location: (AccountKey, ResultKind),
         sender: AccountKey,
         key: &IdempotencyKey,
         identity: &impl Serialize,
+        created_at: Timestamp,
+    ) -> Self {
+        Self::from_hash(location, sender, key, hash_value(identity), created_at)
+    }
+
+    /// Like [`Self::new`], with the hash of the identity.
+    pub fn from_hash(
+        (owner, kind): (AccountKey, ResultKind),
+        sender: AccountKey,
+        key: &IdempotencyKey,
+        identity_hash: [u8; 16],
         created_at: Timestamp,
     ) -> Self {
         Self {
@@ -95,7 +106,7 @@ impl ResultQuery {
             sender,
             scope_hash: 0,
             key_time_ms: key.get_time_ms().unwrap_or(0),
-            identity_hash: hash_value(identity),
+            identity_hash,
             created_at,
             checked_sequence: 0,
             archived_result: None,

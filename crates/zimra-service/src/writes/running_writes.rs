@@ -13,7 +13,7 @@ pub(crate) struct RunningWrites(RefCell<FxHashMap<WriteId, usize>>);
 
 impl RunningWrites {
     /// Marks the write of `account` with `key` as running until the result is dropped.
-    pub(crate) fn begin_write(&self, account: AccountKey, key: &IdempotencyKey) -> WriteGuard<'_> {
+    pub(super) fn begin_write(&self, account: AccountKey, key: &IdempotencyKey) -> WriteGuard<'_> {
         let id = (account, key.clone());
         *self.0.borrow_mut().entry(id.clone()).or_default() += 1;
         WriteGuard { writes: self, id }
@@ -24,7 +24,7 @@ impl RunningWrites {
     }
 }
 
-pub(crate) struct WriteGuard<'a> {
+pub(super) struct WriteGuard<'a> {
     writes: &'a RunningWrites,
     id: WriteId,
 }

@@ -1,0 +1,68 @@
+//! The path of every write of a session: [`execute_write`] runs a [`WriteOperation`].
+
+mod identity;
+mod results;
+mod running_writes;
+mod suspension;
+
+use zimra_protocol::api::{Request, Response};
+use zimra_protocol::{AccountKey, Error, IdempotencyKey, SessionKey};
+
+pub(crate) use identity::{FenceWrite, KeyScope, NewRecord, WriteId, fence_write};
+pub(crate) use running_writes::RunningWrites;
+
+use crate::accounts::{admit_request, decrypt_session, require_token};
+use crate::{Service, archive};
+
+/// The sender of a write, on the holder of its home cell.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller<'a> {
+    pub(crate) service: &'a Service,
+    pub(crate) request: &'a Request,
+    pub(crate) account: AccountKey,
+    pub(crate) session_number: u32,
+    pub(crate) key: Option<&'a IdempotencyKey>,
+}
+
+/// One kind of write. Any copy of its request can run at any time, also beside another.
+pub(crate) trait WriteOperation<'a>: Sized {
+    /// The fields of the request.
+    type Input: Copy;
+    /// Where the key is stored: a stream and its [`NewRecord`], or a [`WriteId`].
+    type Identity: Into<FenceWrite>;
+
+    /// Validates `input`, and returns the write with its target, key scope and content. Their hashes are
+    /// stored, so they never change. It reads no state, so every copy gets the same result.
+    fn prepare_write(
+        caller: Caller<'a>,
+        input: Self::Input,
+    ) -> Result<(Self, Self::Identity), Error>;
+
+    /// Commits the write under `identity`, and returns the reply. The error of a step after the commit
+    /// must pass through [`Error::into_unknown_outcome`].
+    async fn apply_write(
+        self,
+        caller: Caller<'a>,
+        identity: Self::Identity,
+    ) -> Result<Response, Error>;
+}
+
+/// Authenticates, admits and runs the write `request`, whose fields are `input`.
+pub(crate) async fn execute_write<'a, W: WriteOperation<'a>>(
+    service: &'a Service,
+    request: &'a Request,
+    input: W::Input,
+) -> Result<Response, Error> {
+    let SessionKey { account, number } = decrypt_session(service, require_token(request)?)?;
+    let key = request.idempotency_key.as_ref();
+    let caller = Caller { service, request, account, session_number: number, key };
+    archive::check_write_capacity(service, account)?;
+    if suspension::has_suspension(service, account) {
+        let build_fence = move || W::prepare_write(caller, input).map(|(_, id)| id.into());
+        Box::pin(suspension::check_suspension(caller, &build_fence)).await?;
+    }
+    let _running_write = key.map(|key| service.running_writes.begin_write(account, key));
+    admit_request(service, request)?;
+    let (write, identity) = W::prepare_write(caller, input)?;
+    write.apply_write(caller, identity).await
+}

@@ -1,0 +1,92 @@
+//! Proposing writes whose results the cell stores, so that no copy of one has another result.
+
+use zimra_protocol::api::Receipt;
+use zimra_protocol::{CellId, Error, Priority};
+use zimra_social::streams::{ResultKind, ResultQuery, WriteResult};
+use zimra_social::{Command, Outcome, RecordedWrite};
+
+use super::WriteId;
+use crate::Service;
+
+impl Service {
+    /// Proposes `command` to the target of `id`, which stores what the [`ResultKind`] of `id` requires.
+    pub(crate) async fn propose_write(
+        &self,
+        id: &WriteId,
+        command: impl Into<Command>,
+    ) -> Result<Outcome, Error> {
+        self.check_target_capacity(id)?;
+        self.propose_with_query(id.get_owner().cell, id.to_query(self), command).await
+    }
+
+    /// Checks the partition of the target. That of the sender was checked when the request arrived.
+    pub(crate) fn check_target_capacity(&self, id: &WriteId) -> Result<(), Error> {
+        if id.get_owner() == id.sender {
+            return Ok(());
+        }
+        crate::archive::check_write_capacity(self, id.get_owner())
+    }
+
+    /// Returns whether the target of `id` has stored its success.
+    pub(crate) async fn has_success(&self, id: &WriteId) -> Result<bool, Error> {
+        let kind = if id.kind == ResultKind::Changes { id.kind } else { ResultKind::Successes };
+        let query = self.complete_query(id.with_kind(kind).to_query(self)).await?;
+        Ok(query.is_some_and(|it| it.get_search_result() == Some(&WriteResult::Accepted)))
+    }
+
+    /// Proposes `command` with `query`, and again after each search of the archive that it needs.
+    pub(crate) async fn propose_with_query(
+        &self,
+        cell: CellId,
+        query: Option<ResultQuery>,
+        command: impl Into<Command>,
+    ) -> Result<Outcome, Error> {
+        let (mut query, command) = (query.map(Box::new), command.into());
+        loop {
+            match self.propose_once(cell, query.as_deref(), || command.clone()).await?.0 {
+                Outcome::NeedsArchiveCheck(needed_query) => {
+                    Box::pin(self.search_result(query.insert(needed_query))).await?
+                }
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Proposes a command with the last search for its earlier result. The outcome can ask for another.
+    pub(crate) async fn propose_once(
+        &self,
+        cell: CellId,
+        query: Option<&ResultQuery>,
+        build_command: impl FnOnce() -> Command,
+    ) -> Result<(Outcome, Receipt), Error> {
+        let proposal = {
+            let command = match query {
+                Some(query) => RecordedWrite::new(query.clone(), &build_command()).into(),
+                None => build_command(),
+            };
+            self.host.propose(cell, &command, Priority::Interactive)
+        };
+        match proposal.await? {
+            (Outcome::Refused(error), _) => Err(error),
+            result => Ok(result),
+        }
+    }
+
+    /// Returns `query` after [`Self::search_result`].
+    pub(crate) async fn complete_query(
+        &self,
+        query: Option<ResultQuery>,
+    ) -> Result<Option<ResultQuery>, Error> {
+        let Some(mut query) = query else { return Ok(None) };
+        self.search_result(&mut query).await?;
+        Ok(Some(query))
+    }
+
+    /// Searches the tail and the archive for the result of `query`, and adds it to `query`.
+    pub(crate) async fn search_result(&self, query: &mut ResultQuery) -> Result<(), Error> {
+        let (found, last_sequence) =
+            self.find_key(query.get_stream(), &query.build_probe()).await?;
+        query.set_search_result(found.and_then(|(_, record)| record).as_ref(), last_sequence);
+        Ok(())
+    }
+}
