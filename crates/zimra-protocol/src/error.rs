@@ -100,6 +100,8 @@ pub struct Error {
     pub field: Option<Cow<'static, str>>,
     /// The least delay before a retry; 0 leaves it to the client.
     pub retry_after_ms: u32,
+    /// Whether no other attempt of the write has been or will be accepted.
+    pub is_final: bool,
     /// The key of the write that failed, which makes its repeat safe. Only the Rust client sets it.
     #[serde(skip)]
     pub idempotency_key: Option<Box<IdempotencyKey>>,
@@ -108,7 +110,25 @@ pub struct Error {
 impl Error {
     /// Creates an error without a field or retry delay.
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
-        Self { code, detail: detail.into(), field: None, retry_after_ms: 0, idempotency_key: None }
+        use ErrorCode::{
+            HandleTaken, IdempotencyConflict, InvalidRequest, OutsideCoverage, TooLarge,
+        };
+        // The cause of any other refusal can begin or end between two attempts.
+        let is_final = matches!(
+            code,
+            InvalidRequest | TooLarge | OutsideCoverage | HandleTaken | IdempotencyConflict
+        );
+        let detail = detail.into();
+        Self { code, detail, field: None, retry_after_ms: 0, is_final, idempotency_key: None }
+    }
+
+    /// Marks a refusal that its cell has stored, or whose cause is permanent. A token is checked before
+    /// the key is looked up, so its refusal may be that of a repeat of an accepted write.
+    pub fn into_final(self) -> Self {
+        use ErrorCode::{Internal, Suspended, Unauthenticated};
+        let is_final = !self.code.is_retryable()
+            && !matches!(self.code, Internal | Unauthenticated | Suspended);
+        Self { is_final, ..self }
     }
 
     /// Names the field that caused the error.

@@ -90,7 +90,8 @@ fn apply_once(
         return Ok(Outcome::NeedsArchiveCheck(Box::new(query)));
     };
     if let Command::Accounts(accounts::Command::OpenSession(command)) = &command {
-        let number = accounts::open_session_once(state, command, &query, earlier, effects)?;
+        let number = accounts::open_session_once(state, command, &query, earlier, effects)
+            .map_err(Error::into_final)?;
         return Ok(Outcome::Accounts(accounts::Outcome::OpenSession(number)));
     }
     if let Some(earlier) = earlier {
@@ -113,17 +114,14 @@ fn apply_once(
                 | messaging::Command::MarkRead(_)
         )
     );
-    let outcome = state.dispatch_command(command, effects);
-    let result = match &outcome {
-        Ok(_) => (query.get_kind() == ResultKind::Changes).then_some(WriteResult::Accepted),
-        Err(error) => WriteResult::from_error(error),
-    };
-    if let Some(result) = result {
-        state.streams.push_result(&query, &result);
-    } else if keeps_success && outcome.is_ok() {
+    let outcome = (state.dispatch_command(command, effects))
+        .map_err(|error| state.streams.push_error(&query, error))?;
+    if query.get_kind() == ResultKind::Changes {
+        state.streams.push_result(&query, &WriteResult::Accepted);
+    } else if keeps_success {
         state.streams.push_success(query);
     }
-    outcome
+    Ok(outcome)
 }
 
 #[cfg(test)]

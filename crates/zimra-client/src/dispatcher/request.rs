@@ -304,7 +304,7 @@ impl PendingRequest {
     }
 
     /// Returns whether `error`, the answer to one attempt, is the result of the request.
-    pub(super) fn is_final(&self, error: &Error) -> bool {
+    pub(super) fn is_result(&self, error: &Error) -> bool {
         match error.code {
             // It says that nothing was written, which another attempt may contradict.
             ErrorCode::RateLimited => !self.may_be_saved_by_other_attempt(),
@@ -456,19 +456,11 @@ fn exceeds_rate(response: &Response, duration: Duration, bytes_per_second: f64) 
 }
 
 /// Returns the result of a write of which one attempt has failed with `error`. If `is_ambiguous`, another
-/// is unanswered. Permissions, limits and handles change over time, so that one may have another result.
-fn qualify_refusal(error: Error, is_ambiguous: bool) -> Error {
-    use ErrorCode::{Blocked, Forbidden, LimitExceeded, NotFound, Suspended, Unauthenticated};
-    let is_handle_unknown =
-        error.code == ErrorCode::InvalidCredentials && error.field.as_deref() == Some("handle");
+/// is unanswered, and may have another result unless `error` is final.
+fn qualify_refusal(mut error: Error, is_ambiguous: bool) -> Error {
     // The application is not told whether the handle or the password was wrong.
-    let error = if is_handle_unknown { Error { field: None, ..error } } else { error };
-    let may_change = is_handle_unknown
-        || matches!(
-            error.code,
-            Unauthenticated | Forbidden | Blocked | Suspended | NotFound | LimitExceeded
-        );
-    if is_ambiguous && may_change {
+    error.field.take_if(|field| error.code == ErrorCode::InvalidCredentials && field == "handle");
+    if is_ambiguous && !error.is_final && error.code != ErrorCode::Internal {
         let detail = format!("one attempt was not confirmed, and another failed with {error}");
         return Error::new(ErrorCode::OutcomeUnknown, detail);
     }

@@ -61,7 +61,7 @@ impl Requests {
         };
         let request = entry.get_mut();
         match result {
-            Err(error) if !request.is_final(&error) => {
+            Err(error) if !request.is_result(&error) => {
                 request.handle_retryable_error(satellite, error, context);
                 if request.is_expired(context.now.monotonic) {
                     entry.remove().send_timeout_error();

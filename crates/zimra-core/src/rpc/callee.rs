@@ -237,7 +237,7 @@ impl Callee {
         error: Error,
     ) {
         self.finish_call(caller, Some(lease_number), Err(error.clone()));
-        if !error.code.is_retryable() && !call.get_traits().is_refusal_final(error.code) {
+        if call.get_traits().may_contradict(&error) {
             let refusal = Execution::Refused(lease_number, error.into());
             self.executions.borrow_mut().insert(caller, refusal);
             self.worker.timers.sleep_until(self.worker.get_task_deadline()).await;

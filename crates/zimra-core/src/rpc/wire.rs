@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{
-    CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority, SatelliteId,
-    WorkClass, WorkerAddress,
+    CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkClass,
+    WorkerAddress,
 };
 use zimra_service::{CellCall, CellReply, WorkerReply};
 
@@ -170,23 +170,12 @@ pub(crate) struct CallTraits {
     pub(crate) is_read: bool,
     /// Whether one attempt could change users' data after another was refused.
     pub(crate) may_write_after_refusal: bool,
-    /// Whether the call is a client's write with a key, whose refusals a cell stores.
-    pub(crate) has_key: bool,
 }
 
 impl CallTraits {
-    /// Returns whether the repeat of a stored write can be refused with `code`. A client's write is
-    /// authenticated before its key is looked up.
-    pub(crate) fn may_refuse_repeat(self, code: ErrorCode) -> bool {
-        self.may_write_after_refusal
-            && matches!(code, ErrorCode::Unauthenticated | ErrorCode::Suspended)
-    }
-
-    /// Returns whether every other attempt is refused too if one is refused with `code`.
-    pub(crate) fn is_refusal_final(self, code: ErrorCode) -> bool {
-        !self.may_write_after_refusal
-            || code == ErrorCode::IdempotencyConflict
-            || self.has_key && !self.may_refuse_repeat(code) && code != ErrorCode::Internal
+    /// Returns whether `error` is a refusal, and another attempt may be accepted nonetheless.
+    pub(crate) fn may_contradict(self, error: &Error) -> bool {
+        self.may_write_after_refusal && !error.code.is_retryable() && !error.is_final
     }
 }
 
@@ -208,15 +197,12 @@ pub(crate) enum HolderCall {
 impl HolderCall {
     pub(crate) fn get_traits(&self) -> CallTraits {
         match self {
-            Self::Client { request: Request { operation, idempotency_key, .. }, .. } => {
-                CallTraits {
-                    request_class: Some(operation.get_work_class()),
-                    is_read: !operation.is_write(),
-                    may_write_after_refusal: operation.is_write(),
-                    has_key: idempotency_key.is_some(),
-                    ..CallTraits::default()
-                }
-            }
+            Self::Client { request: Request { operation, .. }, .. } => CallTraits {
+                request_class: Some(operation.get_work_class()),
+                is_read: !operation.is_write(),
+                may_write_after_refusal: operation.is_write(),
+                ..CallTraits::default()
+            },
             Self::Cell(call) => CallTraits {
                 is_optional: matches!(call, CellCall::Outbox(_)),
                 is_probe: call.is_probe(),

@@ -79,8 +79,10 @@ pub(super) async fn erase_message(
     let search = service.complete_query(query.clone().filter(|_| is_archived));
     let (record, completed_query) = join(service.read_record(stream, sequence), search).await;
     let record = record?.ok_or(ErrorCode::NotFound)?;
+    // The sender and kind of a record never change.
+    let refuse_deletion = |detail| Err(Error::new(ErrorCode::Forbidden, detail).into_final());
     if record.sender != caller {
-        return Err(Error::new(ErrorCode::Forbidden, "only its sender can delete a message"));
+        return refuse_deletion("only its sender can delete a message");
     }
     match decode_content(&record)? {
         Content::Deleted => {
@@ -96,7 +98,7 @@ pub(super) async fn erase_message(
             service.check_target_capacity(id)?;
             service.propose_with_query(cell, completed_query?.or(query), command).await?;
         }
-        _ => return Err(Error::new(ErrorCode::Forbidden, "a change to a group cannot be deleted")),
+        _ => return refuse_deletion("a change to a group cannot be deleted"),
     }
     ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, caller)
 }

@@ -63,6 +63,8 @@ pub(crate) async fn execute_write<'a, W: WriteOperation<'a>>(
     }
     let _running_write = key.map(|key| service.running_writes.begin_write(account, key));
     admit_request(service, request)?;
-    let (write, identity) = W::prepare_write(caller, input)?;
-    write.apply_write(caller, identity).await
+    let (write, identity) = W::prepare_write(caller, input).map_err(Error::into_final)?;
+    // No cell stores the refusal of a write without a key.
+    let result = write.apply_write(caller, identity).await;
+    result.map_err(|error| Error { is_final: error.is_final && key.is_some(), ..error })
 }

@@ -51,7 +51,9 @@ pub(super) async fn check_suspension(
             && confirm_refusal(service, account, key, build_fence()?).await?
         {
             // The field tells this refusal, which is final, from that of a suspension that lasts.
-            return result.check_refusal().map_err(|error| error.with_field("Idempotency-Key"));
+            return result
+                .check_refusal()
+                .map_err(|error| Error { is_final: true, ..error.with_field("Idempotency-Key") });
         }
     }
     while find_error() == Some(ErrorCode::Suspended) {

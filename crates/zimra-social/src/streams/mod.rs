@@ -187,8 +187,7 @@ impl Streams {
         if clock.get_rules() < Rules::V0_5 {
             self.refusals.check_permission(id, &record, permission, clock)?;
         } else if let Err(error) = permission {
-            self.push_refusal(stream, &record, &error);
-            return Err(error);
+            return Err(self.push_refusal(stream, &record, error));
         } else {
             self.refusals.check_earlier_copies(id, &record, clock)?;
         }

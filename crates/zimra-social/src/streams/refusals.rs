@@ -43,7 +43,7 @@ checkpoint_fields!(Refusals { refusals, last_number });
 
 /// Returns the error for a copy of a request that was refused with `code`.
 pub(super) fn create_repeat_error(code: ErrorCode) -> Error {
-    Error::new(code, "a request with this Idempotency-Key was refused; use a new key")
+    Error::new(code, "a request with this Idempotency-Key was refused; use a new key").into_final()
 }
 
 impl Refusals {

@@ -43,11 +43,6 @@ pub enum WriteResult {
 }
 
 impl WriteResult {
-    /// Returns `None` for a retry signal, which a later copy must not get again.
-    pub(crate) fn from_error(error: &Error) -> Option<Self> {
-        (!error.code.is_retryable()).then(|| Self::Refused(error.code, error.field.clone()))
-    }
-
     /// Returns the error for a copy of the write, if that was refused.
     pub fn check_refusal(&self) -> Result<(), Error> {
         let Self::Refused(code, field) = self else { return Ok(()) };
@@ -203,12 +198,25 @@ impl Streams {
         Ok(ResultLookup::Complete(query.archived_result.clone()))
     }
 
-    /// Stores that the append of `record` to `stream` has failed with `error`.
-    pub(super) fn push_refusal(&mut self, stream: StreamKey, record: &Record, error: &Error) {
-        let query = ResultQuery::from_append(stream, record);
-        if let Some((query, result)) = query.zip(WriteResult::from_error(error)) {
-            self.push_result(&query, &result);
+    /// Stores that the append of `record` to `stream` has failed with `error`, and returns that.
+    pub(super) fn push_refusal(
+        &mut self,
+        stream: StreamKey,
+        record: &Record,
+        error: Error,
+    ) -> Error {
+        match ResultQuery::from_append(stream, record) {
+            Some(query) => self.push_error(&query, error),
+            None => error,
         }
+    }
+
+    /// Stores `error` unless it is a retry signal, which a later copy must not get again.
+    pub(crate) fn push_error(&mut self, query: &ResultQuery, error: Error) -> Error {
+        if !error.code.is_retryable() {
+            self.push_result(query, &WriteResult::Refused(error.code, error.field.clone()));
+        }
+        error.into_final()
     }
 
     /// Adds the write of `query` to [`ResultKind::Successes`], unless that stream's tail has it.

@@ -64,10 +64,10 @@ fn later_refusal_does_not_hide_unknown_outcome() {
 
 /// A drained host stops with the request in flight, and the cell has stored its refusal.
 #[test]
-#[should_panic(expected = "the stored refusal became a retry signal")]
 fn stored_refusal_is_reported_after_its_satellite_stops() {
     let detail = "a request with this Idempotency-Key was refused; use a new key";
-    let mut harness = start_with(Behaviour::Failing(Error::new(ErrorCode::Blocked, detail)));
+    let mut harness =
+        start_with(Behaviour::Failing(Error::new(ErrorCode::Blocked, detail).into_final()));
     let owner = harness.tenure.owner;
     harness.get_network().set_behaviour(owner, Behaviour::Dead);
     let code = harness.execute_write().0.unwrap_err().code;

@@ -261,14 +261,14 @@ impl<T> Calls<T> {
                 let is_certain = traits.is_read || (is_confirmed && !call.request.was_interrupted);
                 Some(if is_certain { error } else { error.with_code(ErrorCode::OutcomeUnknown) })
             }
-            (code, _) if is_confirmed || traits.is_refusal_final(code) => Some(error),
+            _ if is_confirmed || !traits.may_contradict(&error) => Some(error),
             _ => {
                 call.refusal = Some(error.into());
                 None
             }
         };
         match final_error {
-            Some(error) if call.request.was_interrupted && traits.may_refuse_repeat(error.code) => {
+            Some(error) if call.request.was_interrupted && traits.may_contradict(&error) => {
                 self.results.push((call.receiver, Err(error.into_unknown_outcome())))
             }
             Some(error) => self.results.push((call.receiver, Err(error))),

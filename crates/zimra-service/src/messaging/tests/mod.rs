@@ -5,6 +5,7 @@ mod deleted_members;
 mod deletions;
 mod events;
 mod exact_counts;
+mod finality;
 mod group_admins;
 mod groups;
 mod identities;
