@@ -1,13 +1,22 @@
-# A rolling restart turns refusals into retry signals
+# A rolling restart turned refusals into retry signals
 
-**Open.** repeats14-1, found by a model tester on real processes. Version 0.4.0 has it too.
+repeats14-1, found by a model tester on real processes. Versions 0.4.0 and 0.5.0 have it.
 
 **Symptom.** During rolling restarts of three hosts, 29 of 1,391 blocked sends got 503 `outcome_unknown` instead of 403, although a rolling restart is to show users no error.
 None of 1,338 permitted sends failed, and no data was affected.
 
-**Cause,** by reading. A client does not know that a host is draining, so it has requests in flight there when the host stops. It repeats them elsewhere.
-While one attempt is unanswered, it reports another's refusal as `outcome_unknown`, even one that the cell has stored and that is therefore final.
+**Cause.** A client does not know that a host is draining, so it has requests in flight there when the host stops. It repeats them elsewhere.
+While one attempt was unanswered, it reported another's refusal as `outcome_unknown`, even one that the cell had stored.
+The core and the client each inferred finality from the code. The core trusted every refusal of a write with a key, and the client none that depends on state.
 
-**No fix was tried,** because it was found within an hour of the release. The reply would have to say that a refusal is stored, or clients would have to leave a draining host.
+| Option | Result |
+|---|---|
+| Clients leave a draining host | It would not cover a crash. |
+| The client adopts the core's rule | That rule holds only while every handler stores every refusal, which nothing enforces. |
+| The service marks each refusal of a proposal with a key | Wrong for a post of an account that was deleted in between: its `not_found` is not stored, and the first copy may have been accepted. |
+| The state machine marks a refusal where it stores or finds it | Chosen. `Error::is_final` carries it, and the core and the client only read that. |
 
-**Test.** `stored_refusal_is_reported_after_its_satellite_stops` is expected to fail. It runs the client against a mock satellite, which a fix must give the new reply.
+A refusal by validation is final too. `unauthenticated` and `suspended` are not, because they precede the lookup of the key. An unmarked refusal is
+at worst reported as `outcome_unknown`.
+
+**Tests.** `stored_refusal_is_reported_after_its_satellite_stops` covers the client, and `messaging/tests/finality.rs` the service.

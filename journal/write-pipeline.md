@@ -1,0 +1,27 @@
+# One path for every write
+
+**Problem.** A review counted about 22 files for a small operation such as a reaction. Several of its lists had a default, so an omission
+compiled: `PostRequest::is_write`, two matches that decided a repeat after a suspension, and the state machine's list of appends.
+Each write built its key twice, once to execute and once for that decision, and each remote target had a call of its own for it.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| One result index, `(account, scope, key)` to `(content hash, result)`, in place of all stores | Not built. Repeats of earlier releases must match at any age, so every old store would still be read. It would have been one more. |
+| A trait with `validate_input`, `build_identity` and `apply_write` | Built first. Each operation kept fields only to pass them from the first method to the second. |
+| A trait with `prepare_write` and `apply_write` | Chosen. |
+
+The stores remain, behind `WriteId` and `NewRecord`, and a new operation adds none. `FenceWrite` replaces four calls and both matches.
+`propose_write` replaces three functions, whose difference is now the identity's kind. "Settle" now means only the removal of delivered outbox entries.
+
+I expected the code to shrink. The change added 1,206 lines and removed 1,203: what the dispatchers and special calls lost went into
+the signatures of 13 implementations.
+
+**What changed on the way.**
+
+- The fence of a profile change, follow or block now also reads its stored result. It used to read only the fingerprints, which expire.
+- A request with two faults can name the other one, since all checks that need no state come first.
+- Sign-up and sign-in have no session, and stay outside. So do a revocation by a revocation token and the repeat of an account's deletion, whose tokens are no longer valid.
+
+**A send** builds the same record, once. It hashes nothing and allocates nothing more; that is by reading, not by a benchmark.
