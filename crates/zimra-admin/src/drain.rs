@@ -129,7 +129,7 @@ impl<'a> Drain<'a> {
         let has_voter = group.voters.iter().any(|voter| self.drained.contains(voter));
         match group.name {
             GroupName::Cell(_) => has_voter || self.is_awaiting_voters(group),
-            // A directory shard never moves, so it only needs its lease and a quorum elsewhere.
+            // A directory shard replaces the voter by itself if the host stays down.
             GroupName::DirectoryShard(_) => {
                 has_voter
                     && (!group.holder.is_some_and(|holder| self.remaining.contains(&holder))

@@ -43,7 +43,12 @@ impl AdminClient {
         if status.find_group(name).is_some_and(GroupStatus::is_available) {
             return Ok(false);
         }
-        let (satellite, group) = require_newest_replica(&status, name)?;
+        let (satellite, group) = match (require_newest_replica(&status, name), name) {
+            (Err(_), GroupName::DirectoryShard(shard)) if status.find_group(name).is_some() => {
+                (self.create_empty_replica(&status, shard).await?, GroupId::Directory(shard))
+            }
+            (replica, _) => replica?,
+        };
         if let GroupName::DirectoryShard(_) = name {
             self.send_recovery_counts(&status).await;
         }
@@ -88,6 +93,22 @@ impl AdminClient {
                 result => return Ok(result.map(|_| true)?),
             }
         }
+    }
+
+    /// Creates a replica of a `shard` that has no reachable one, and returns its satellite. The
+    /// registration after its recovery restores the entries from the cells.
+    async fn create_empty_replica(
+        &self,
+        status: &ClusterStatus,
+        shard: u16,
+    ) -> Result<SatelliteId> {
+        let mut candidates = self.cluster.schedule.list_directory_candidates(shard).into_iter();
+        let satellite = candidates
+            .find(|id| status.satellites.iter().any(|it| it.id == *id && it.error.is_none()))
+            .context("no satellite is reachable")?;
+        let request = AdminRequest::Core(CoreRequest::CreateEmptyReplica { shard });
+        self.send_request(satellite, request, REQUEST_TIMEOUT).await?;
+        Ok(satellite)
     }
 
     /// Sends the number of each cell's recorded recoveries to the reachable satellites. A cell may be

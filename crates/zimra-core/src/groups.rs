@@ -10,6 +10,7 @@ use futures::channel::oneshot;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::{CellId, Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority};
 use zimra_replication::{CandidateRanker, Engine, GroupStatus, ReadTicket, Role};
 use zimra_social::CellState;
@@ -112,6 +113,21 @@ impl Groups {
 
     pub(crate) fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
         self.engine.borrow().get_status(group)
+    }
+
+    /// Returns the newest voters that are known here. Only a replica shows a cell's creation attempt.
+    pub(crate) fn find_known_voters(&self, target: Target) -> Option<KnownVoters> {
+        let group = match target {
+            Target::Directory(shard) => GroupId::Directory(shard),
+            Target::Cell(_) => *self
+                .replicas
+                .borrow()
+                .groups
+                .get(&target)?
+                .iter()
+                .find(|it| self.is_active(**it))?,
+        };
+        self.engine.borrow().get_known_voters(group)
     }
 
     pub(crate) fn is_active(&self, group: GroupId) -> bool {

@@ -70,6 +70,10 @@ impl Host for WorkerHost {
         self.groups.read_cell(cell).ok_or_else(|| ErrorCode::NotHolder.into())
     }
 
+    fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {
+        self.sender.calls.borrow().router.list_directory_voters(shard)
+    }
+
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
         self.groups.peek_cell(cell)
     }

@@ -93,8 +93,8 @@ impl NodeCore {
         let mut engine =
             Engine::new(replication, address.satellite, random.random(), records, now.monotonic)?;
         engine.set_hosts(schedule.get_hosts());
-        for (group, satellites) in list_directory_groups(&cluster, &schedule, address) {
-            engine.ensure_fixed_group(now.monotonic, group, satellites);
+        for (group, founders) in list_directory_groups(&cluster, &schedule, address) {
+            engine.ensure_fixed_group(now.monotonic, group, founders);
         }
 
         let worker =
@@ -191,7 +191,8 @@ impl NodeCore {
         schedule: &Schedule,
         address: WorkerAddress,
     ) -> bool {
-        list_directory_groups(cluster, schedule, address).next().is_some()
+        list_directory_groups(cluster, schedule, address)
+            .any(|(_, founders)| founders.contains(&address.satellite))
             || zimra_service::is_archive_monitor(schedule, address)
     }
 
@@ -471,8 +472,13 @@ impl NodeCore {
                     self.update_replica_acceptance();
                     self.clients.announce_slow_link();
                 }
-                PeerMessage::DecliningReplicas => {
-                    calls.borrow_mut().router.peers.record_declining(now, from)
+                PeerMessage::VoterQuery(caller, target) => {
+                    self.callee.answer_voter_query(caller, target)
+                }
+                PeerMessage::VoterReport { target, voters, is_accepting_replicas } => {
+                    let router = &mut calls.borrow_mut().router;
+                    router.peers.record_report(now, from, is_accepting_replicas);
+                    voters.into_iter().for_each(|voters| router.record_voters(target, voters));
                 }
                 PeerMessage::ExpectedPeers(satellites) => {
                     calls.borrow_mut().router.expected_peers.extend(satellites)
@@ -527,16 +533,16 @@ impl Drop for NodeCore {
     }
 }
 
+/// Lists the directory shards that the worker at `address` would run, each with its founders.
 fn list_directory_groups(
     cluster: &ClusterConfig,
     schedule: &Schedule,
     address: WorkerAddress,
 ) -> impl Iterator<Item = (GroupId, [SatelliteId; 3])> {
     (0..cluster.directory_shard_count)
-        .map(|shard| (GroupId::Directory(shard), schedule.get_directory_satellites(shard)))
-        .filter(move |(group, satellites)| {
-            satellites.contains(&address.satellite)
-                && group.select_worker(cluster.get_worker_layout()) == address.worker
+        .map(|shard| (GroupId::Directory(shard), schedule.get_directory_founders(shard)))
+        .filter(move |(group, _)| {
+            group.select_worker(cluster.get_worker_layout()) == address.worker
         })
 }
 
@@ -552,7 +558,7 @@ async fn execute_admin_request(leases: &Leases, request: CoreRequest) -> Result<
         CoreRequest::ForceRecovery { group, previous_lease_number } => {
             let mut first_lease_number = creation.claim_before_recovery(group).await?;
             if let GroupId::Cell { .. } = group
-                && let Some(recorded) = progress.fetch_newest_copy(service, group).await
+                && let Some(recorded) = progress.fetch_progress(service, group).await
             {
                 let lease_number = u64::from(recorded.recovery_count) * LEASES_PER_RECOVERY;
                 first_lease_number = first_lease_number.max(lease_number);
@@ -560,6 +566,11 @@ async fn execute_admin_request(leases: &Leases, request: CoreRequest) -> Result<
             let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
             engine.record_past_lease(now, group, previous_lease_number.max(first_lease_number));
             engine.force_recovery(now, group);
+            Ok(())
+        }
+        CoreRequest::CreateEmptyReplica { shard } => {
+            let (now, group) = (worker.get_time().monotonic, GroupId::Directory(shard));
+            groups.engine.borrow_mut().ensure_fixed_replica(now, group);
             Ok(())
         }
         CoreRequest::StorePastLease { cell, lease_number } => {

@@ -33,8 +33,31 @@ impl Status<'_> {
                     .unwrap_or_default()
             }
             ReplicaFilter::All => self.groups.engine.borrow().list_groups(),
+            ReplicaFilter::Tombstones(groups) => {
+                return groups.into_iter().filter_map(|it| self.describe_tombstone(it)).collect();
+            }
         };
         groups.into_iter().filter_map(|group| self.describe_replica(group)).collect()
+    }
+
+    fn describe_tombstone(&self, group: GroupId) -> Option<ReplicaStatus> {
+        let engine = self.groups.engine.borrow();
+        let known =
+            engine.get_known_voters(group).filter(|_| engine.get_status(group).is_none())?;
+        Some(ReplicaStatus {
+            group,
+            lease_number: known.position.0,
+            holder: None,
+            is_serving: false,
+            is_voter: false,
+            last_position: Some(known.position),
+            voters: known.voters,
+            learners: Vec::new(),
+            unreachable: Vec::new(),
+            outbox_age_ms: 0,
+            registered_cells: Vec::new(),
+            is_registration_pending: false,
+        })
     }
 
     fn describe_replica(&self, group: GroupId) -> Option<ReplicaStatus> {

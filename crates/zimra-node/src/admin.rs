@@ -14,7 +14,7 @@ use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
     ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode, SlotTable, Timestamp};
+use zimra_protocol::{Error, ErrorCode, GroupId, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -141,6 +141,9 @@ impl Admin {
             | CoreRequest::RecoverArchive { cell }
             | CoreRequest::StorePastLease { cell, .. } => cell.select_worker(layout),
             CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
+            CoreRequest::CreateEmptyReplica { shard } => {
+                GroupId::Directory(*shard).select_worker(layout)
+            }
             CoreRequest::Suspend { .. } => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);
@@ -161,7 +164,7 @@ impl Admin {
         for index in workers {
             self.satellite
                 .start_worker(index)
-                .send_message(worker::Message::GetStatus { id, filter });
+                .send_message(worker::Message::GetStatus { id, filter: filter.clone() });
         }
         if has_links {
             self.satellite.start_links().send_message(links::Message::GetStatus(id));

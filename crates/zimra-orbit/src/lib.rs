@@ -6,6 +6,7 @@
 //! ([`Routes`]). The schedule triggers moves; it never grants authority.
 
 mod constellation;
+mod directory;
 mod ephemeris;
 mod ground;
 mod heading;
@@ -20,6 +21,7 @@ mod succession;
 mod zones;
 
 pub use constellation::{Constellation, ParameterError};
+pub use directory::{NEAR_CANDIDATE_COUNT, Spread};
 pub use heading::Heading;
 pub use host_strides::HostStrides;
 pub use location::{Location, LocationError};

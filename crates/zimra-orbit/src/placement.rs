@@ -4,12 +4,9 @@
 use std::sync::Arc;
 
 use zimra_protocol::SatelliteId;
-use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_value, select_bucket};
+use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_value};
 
 use crate::Schedule;
-
-/// A substitute is further down its host's satellites only if this many of them have failed.
-const SUBSTITUTES_PER_HOST: usize = 8;
 
 /// The SplitMix64 output function. Library hashers do not promise a result that never changes.
 pub(crate) fn mix_bits(value: u64) -> u64 {
@@ -33,44 +30,6 @@ impl Schedule {
     /// Returns a hash of the host indexes of all satellites.
     pub fn hash_host_assignment(&self) -> [u8; 8] {
         hash_value(&&*self.hosts)
-    }
-
-    /// Returns the satellites of directory shard `shard`: neighbours in one plane, on distinct
-    /// hosts if there are three.
-    pub fn get_directory_satellites(&self, shard: u16) -> [SatelliteId; 3] {
-        let constellation = self.get_constellation();
-        let first = SatelliteId(select_bucket(shard.into(), self.hosts.len() as u16));
-        let plane = i64::from(constellation.get_plane(first));
-        let slot = i64::from(constellation.get_slot(first));
-        let nearest_first = (0..i64::from(constellation.slots_per_plane) / 2)
-            .flat_map(|distance| [slot - distance, slot + distance + 1])
-            .map(|slot| constellation.get_satellite(plane, slot));
-        self.select_replicas(nearest_first, |_| true)
-    }
-
-    /// Returns the satellites of directory shard `shard`, with a substitute for each that is not usable.
-    pub fn select_directory_voters(
-        &self,
-        shard: u16,
-        is_usable: impl Fn(SatelliteId) -> bool,
-    ) -> [SatelliteId; 3] {
-        self.select_replicas(self.get_directory_satellites(shard).into_iter(), is_usable)
-    }
-
-    /// Returns the satellites that [`Self::select_directory_voters`] is likely to have selected as
-    /// substitutes, the likeliest first: the lowest ids of each host.
-    pub fn list_directory_substitutes(&self, shard: u16) -> Vec<SatelliteId> {
-        let own = self.get_directory_satellites(shard);
-        let mut counts = vec![0; self.parameters.host_count];
-        let others = self.get_constellation().list_satellites().filter(|it| !own.contains(it));
-        let mut ranked = Vec::from_iter(others.filter_map(|satellite| {
-            let count = &mut counts[self.get_host(satellite)];
-            *count += 1;
-            (*count <= SUBSTITUTES_PER_HOST)
-                .then(|| (*count, self.shares_host(satellite, &own), satellite))
-        }));
-        ranked.sort_unstable();
-        ranked.into_iter().map(|(.., satellite)| satellite).collect()
     }
 
     /// Returns the number of archive shards.

@@ -215,6 +215,26 @@ impl Schedule {
         time: Timestamp,
         is_usable: impl Fn(SatelliteId) -> bool,
     ) -> [SatelliteId; 3] {
+        self.select_replicas(self.list_preferred_voters(cell, time), is_usable)
+    }
+
+    /// Returns all satellites: the previous owner of `cell`, which may hand off late, and then the
+    /// others in the order in which [`Self::select_voters`] tries them at `time`.
+    pub fn list_cell_candidates(&self, cell: CellId, time: Timestamp) -> Vec<SatelliteId> {
+        let previous_owner = self.get_tenure(cell, time - self.get_tenure_length()).owner;
+        let mut is_listed = vec![false; self.hosts.len()];
+        let preferred = [previous_owner].into_iter().chain(self.list_preferred_voters(cell, time));
+        let candidates = preferred.chain(self.get_constellation().list_satellites());
+        candidates
+            .filter(|it| !std::mem::replace(&mut is_listed[usize::from(it.0)], true))
+            .collect()
+    }
+
+    fn list_preferred_voters(
+        &self,
+        cell: CellId,
+        time: Timestamp,
+    ) -> impl Iterator<Item = SatelliteId> + Clone {
         let (constellation, origin) = (self.get_constellation(), self.get_origin(cell));
         let index = self.find_tenure_index(origin, time);
         let get_owner = move |offset| self.succession.get_owner(origin, index + offset);
@@ -223,7 +243,7 @@ impl Schedule {
         let offsets = (0..2)
             .chain(changes_plane.then_some(-1))
             .chain(2..constellation.slots_per_plane.into());
-        self.select_replicas(offsets.map(get_owner), is_usable)
+        offsets.map(get_owner)
     }
 
     /// Returns the central cell of the zone that contains `cell`.

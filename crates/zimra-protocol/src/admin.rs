@@ -69,6 +69,9 @@ pub enum CoreRequest {
     /// Makes the worker of `cell` on any satellite store `lease_number`, which counts the cell's forced
     /// recoveries. It passes that count to recovered directory shards.
     StorePastLease { cell: CellId, lease_number: LeaseNumber },
+    /// Gives a satellite an empty replica of a directory shard, unless it has one. It serves only after
+    /// [`Self::ForceRecovery`].
+    CreateEmptyReplica { shard: u16 },
 }
 
 /// How an operator names an account.
@@ -109,7 +112,7 @@ pub enum Fault {
 }
 
 /// The replicas that a status lists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaFilter {
     /// None, for counters alone.
     None,
@@ -117,6 +120,8 @@ pub enum ReplicaFilter {
     Cell(CellId),
     /// All.
     All,
+    /// The tombstones of these groups. Each has only `voters`, and their `last_position` and `lease_number`.
+    Tombstones(Vec<GroupId>),
 }
 
 /// The result of an operator's request.
@@ -156,6 +161,15 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.
     pub metrics: BTreeMap<String, u64>,
+}
+
+/// The voters of a group at a committed entry. The greater value is newer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KnownVoters {
+    /// The lease number and index of the entry.
+    pub position: (LeaseNumber, u64),
+    /// The satellites of the voters, of both sets during a change, in ascending order.
+    pub voters: Vec<SatelliteId>,
 }
 
 /// One replica's view of its group.

@@ -1,6 +1,6 @@
 //! The parts of an engine that all its replicas share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) slots: Arc<SlotTable>,
     pub(crate) arbiters: Vec<SatelliteId>,
     pub(crate) records_cell_positions: bool,
+    /// The founders of each fixed group.
+    pub(crate) founders: BTreeMap<GroupId, [SatelliteId; 3]>,
     pub(crate) sort_witnesses: WitnessSorter,
     pub(crate) rank_candidate: CandidateRanker,
     pub(crate) read_wall_clock: WallClock,
@@ -74,6 +76,7 @@ impl<M: StateMachine> Context<M> {
             slots: Arc::default(),
             arbiters: Vec::new(),
             records_cell_positions: false,
+            founders: BTreeMap::new(),
             sort_witnesses: Box::new(|_, _, _| ()),
             rank_candidate: Box::new(|_| 0),
             read_wall_clock: Box::new(Timestamp::default),

@@ -54,6 +54,9 @@ pub trait Host {
     /// Returns the committed state of any local replica, which may be stale.
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;
 
+    /// Returns the satellites on which this worker last found directory shard `shard`.
+    fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId>;
+
     /// Starts loading what [`Self::read_cell`] accesses for `cells` into the processor's cache.
     fn prefetch_cells(&self, _cells: &mut dyn Iterator<Item = CellId>) {}
 

@@ -126,12 +126,13 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
 
 fn describe_group(group: &GroupStatus) -> String {
     format!(
-        "{}: lease {}, holder {}, voters {}, unreachable {}, hosts {}",
+        "{}: lease {}, holder {}, voters {}, unreachable {}, planes {}, hosts {}",
         group.name,
         group.lease_number,
         format_ids(group.holder.as_slice()),
         format_ids(&group.voters),
         format_ids(&group.unreachable),
+        group.plane_count,
         group.host_count
     )
 }

@@ -108,9 +108,10 @@ impl AdminClient {
             reports.extend(self.fetch_reports(satellites, ReplicaFilter::Cell(cell)).await);
         }
         let group = match find_group(&reports) {
-            // Only the directory knows of a cell that has lost every replica.
-            None => self.get_cluster_status().await.find_group(GroupName::Cell(cell)).cloned(),
-            group => group,
+            Some(group) if group.holder.is_some() => Some(group),
+            // Only the directory knows of a cell that has lost every replica, and only tombstones
+            // show that a replica is outdated.
+            _ => self.get_cluster_status().await.find_group(GroupName::Cell(cell)).cloned(),
         };
         (group, reports)
     }

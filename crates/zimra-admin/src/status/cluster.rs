@@ -43,7 +43,7 @@ pub struct ClusterStatus {
     /// The directory shards that may lack cells, and the served cells that the directory does not name.
     pub unregistered: Vec<GroupName>,
     /// The served groups with an unreachable voter, with fewer than three, or with those on fewer
-    /// than `required_host_count` hosts.
+    /// than `required_host_count` hosts, and the directory shards that could be in more planes.
     pub under_replicated: Vec<GroupStatus>,
     /// The number of hosts over which a group's voters can be spread, which is at most three.
     pub required_host_count: usize,
@@ -115,8 +115,10 @@ impl AdminClient {
         };
         let unavailable = select_groups(&|group| !group.is_available());
         let required_host_count = self.count_required_hosts(&reports);
-        let under_replicated =
-            select_groups(&|group| group.is_available() && group.lacks_copies(required_host_count));
+        let under_replicated = select_groups(&|group| {
+            group.is_available()
+                && (group.lacks_copies(required_host_count) || self.lacks_planes(group, &reports))
+        });
         let unreachable: Vec<_> = reports
             .iter()
             .filter(|(_, report)| is_unreachable(report))
@@ -176,7 +178,7 @@ impl AdminClient {
     async fn collect_groups(&self, reports: &Reports) -> Vec<GroupStatus> {
         let schedule = &self.cluster.schedule;
         let mut groups = summarize_groups(reports, schedule);
-        self.add_missing_groups(reports, &mut groups);
+        self.trace_lost_groups(reports, &mut groups).await;
         let has_answered = |satellite: &SatelliteId| matches!(reports.get(satellite), Some(Ok(_)));
         let needs_recheck =
             |it: &GroupStatus| !it.is_available() || it.unreachable.iter().any(has_answered);
@@ -220,22 +222,16 @@ impl AdminClient {
         }
     }
 
-    /// Adds the groups that must exist, but of which no satellite reported a replica.
-    fn add_missing_groups(&self, reports: &Reports, groups: &mut BTreeMap<GroupName, GroupStatus>) {
-        let schedule = &self.cluster.schedule;
-        let now = Timestamp::from(SystemTime::now());
-        let replicas = reports.values().flatten().flat_map(|status| &status.replicas);
-        let cells = replicas.flat_map(|replica| &replica.registered_cells).copied();
-        let shards = (0..self.cluster.config.directory_shard_count).map(GroupName::DirectoryShard);
-        for name in shards.chain(cells.map(GroupName::from)) {
-            groups.entry(name).or_insert_with(|| {
-                let voters = match name {
-                    GroupName::Cell(cell) => schedule.select_voters(cell, now, |_| true),
-                    GroupName::DirectoryShard(shard) => schedule.get_directory_satellites(shard),
-                };
-                GroupStatus::from_missing_voters(name, &voters)
-            });
-        }
+    /// Returns whether `group` is a directory shard that the running satellites could hold in more planes.
+    fn lacks_planes(&self, group: &GroupStatus, reports: &Reports) -> bool {
+        let (GroupName::DirectoryShard(shard), schedule) = (group.name, &self.cluster.schedule)
+        else {
+            return false;
+        };
+        let is_usable = |id| matches!(reports.get(&id), Some(Ok(status)) if !status.is_draining);
+        let candidates = schedule.list_directory_candidates(shard);
+        let best = schedule.select_directory_voters(&candidates, &group.voters, is_usable);
+        group.plane_count < schedule.measure_spread(&best).plane_count
     }
 
     /// Returns whether the holder, reported after `start`, is not a recently scheduled owner,

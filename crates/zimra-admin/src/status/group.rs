@@ -61,6 +61,8 @@ pub struct GroupStatus {
     pub unreachable: Vec<SatelliteId>,
     /// The number of hosts that have a reachable voter.
     pub host_count: usize,
+    /// The number of orbital planes that have a reachable voter.
+    pub plane_count: usize,
     /// The age of the oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
     /// The source of this status.
@@ -92,6 +94,7 @@ impl GroupStatus {
             learners: Vec::new(),
             unreachable: voters.to_vec(),
             host_count: 0,
+            plane_count: 0,
             outbox_age_ms: 0,
             newest_replica: None,
         }
@@ -103,14 +106,6 @@ impl GroupStatus {
         reports: &Reports,
         schedule: &Schedule,
     ) -> Self {
-        // A directory shard that has too few voters after a forced recovery waits for its satellites.
-        let awaited = match replica.group {
-            GroupId::Directory(shard) if replica.voters.len() < QUORUM_SIZE => {
-                schedule.get_directory_satellites(shard).to_vec()
-            }
-            _ => Vec::new(),
-        };
-        let awaited = awaited.into_iter().filter(|id| !replica.voters.contains(id));
         // What a holder knows of a voter can be older than that satellite's restart.
         let is_group_voter = |it: &ReplicaStatus| {
             it.group == replica.group && (it.is_voter || is_changing_role(it, replica))
@@ -123,12 +118,13 @@ impl GroupStatus {
         // A holder suspects a draining voter, so that it gets no lease. It is still a replica.
         let suspected = (replica.unreachable.iter().copied())
             .filter(|voter| !is_draining_follower(*voter, replica, reports));
-        let mut unreachable: Vec<_> =
-            missing_voters.copied().chain(suspected).chain(awaited).collect();
+        let mut unreachable: Vec<_> = missing_voters.copied().chain(suspected).collect();
         unreachable.sort_unstable();
         unreachable.dedup();
         let reachable = replica.voters.iter().filter(|voter| !unreachable.contains(voter));
-        let hosts = BTreeSet::from_iter(reachable.map(|voter| schedule.get_host(*voter)));
+        let hosts = BTreeSet::from_iter(reachable.clone().map(|voter| schedule.get_host(*voter)));
+        let planes =
+            BTreeSet::from_iter(reachable.map(|it| schedule.get_constellation().get_plane(*it)));
         Self {
             name: replica.group.into(),
             lease_number: replica.lease_number,
@@ -137,6 +133,7 @@ impl GroupStatus {
             learners: replica.learners.clone(),
             unreachable,
             host_count: hosts.len(),
+            plane_count: planes.len(),
             outbox_age_ms: replica.outbox_age_ms,
             newest_replica: Some((satellite, replica.group)),
         }
@@ -287,11 +284,9 @@ mod tests {
     }
 
     #[test]
-    fn single_voter_is_unavailable_and_waits_for_the_other_satellites() {
-        let mut satellites = create_schedule().get_directory_satellites(0);
-        satellites.sort_unstable();
-        let group = summarize_shard(&satellites[..1], &[]);
+    fn single_voter_is_unavailable_and_names_no_other_satellite() {
+        let group = summarize_shard(&create_schedule().get_directory_satellites(0)[..1], &[]);
         assert!(!group.is_available());
-        assert_eq!(group.unreachable, satellites[1..]);
+        assert_eq!(group.unreachable, []);
     }
 }

@@ -3,6 +3,7 @@
 mod cell;
 mod cluster;
 mod group;
+mod lost_groups;
 mod registration;
 mod satellite_faults;
 

@@ -154,10 +154,7 @@ impl ProgressRecorder {
         }
         let (recorder, service) = (self.clone(), service.clone());
         self.worker.spawn_task(Box::pin(async move {
-            let progress = match recorder.call_shard(group, None).await {
-                Ok(progress) => Some(progress),
-                Err(_) => recorder.fetch_newest_copy(&service, group).await,
-            };
+            let progress = recorder.fetch_progress(&service, group).await;
             recorder.pending_reads.borrow_mut().remove(&group);
             if let Some(CellProgress { lease_number, commit_index, .. }) = progress {
                 let now = recorder.worker.get_time().monotonic;
@@ -167,18 +164,23 @@ impl ProgressRecorder {
         }));
     }
 
-    /// Returns the highest progress of `group` in the reachable copies of its shard, if there are any.
-    pub(crate) async fn fetch_newest_copy(
+    /// Returns the progress of `group` from the holder of its shard, or else the highest in the
+    /// reachable copies, if there are any.
+    pub(crate) async fn fetch_progress(
         &self,
         service: &Service,
         group: GroupId,
     ) -> Option<CellProgress> {
+        if let Ok(progress) = self.call_shard(group, None).await {
+            return Some(progress);
+        }
         let shard = self.select_shard(group);
         let worker =
             GroupId::Directory(shard).select_worker(self.worker.cluster.get_worker_layout());
         let options = CallOptions { timeout: COPY_TIMEOUT, ..CallOptions::default() };
-        let satellites = self.worker.schedule.get_directory_satellites(shard).into_iter();
-        let calls = satellites.map(|satellite| {
+        // The failed call to the holder has searched for the voters.
+        let satellites = self.sender.calls.borrow().router.list_directory_voters(shard);
+        let calls = satellites.into_iter().map(|satellite| {
             service.fetch_progress_copy(WorkerAddress { satellite, worker }, group, options)
         });
         join_all(calls).await.into_iter().flatten().max()?

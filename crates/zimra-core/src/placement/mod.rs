@@ -1,6 +1,7 @@
 //! The life of a group: its creation, the satellites of its replicas, and its leases.
 
 pub(crate) mod creation;
+mod directory_planner;
 pub(crate) mod leases;
 pub(crate) mod link_probes;
 pub(crate) mod planner;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use event_listener::Event;
 use rand::Rng;
-use smallvec::SmallVec;
 use zimra_orbit::{Location, Schedule};
 use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
 use zimra_replication::Placement;
@@ -23,7 +22,7 @@ use crate::worker::Worker;
 /// A handoff that has not happened this long after its scheduled time counts as late.
 const LATE_HANDOFF_DELAY: Duration = Duration::from_secs(1);
 /// How often a postponed handoff, or its preparation, checks whether it can proceed.
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A transfer this long before the scheduled time may come from a holder whose clock is ahead.
 const MAX_EARLY_TRANSFER_LEAD: Duration = Duration::from_secs(1);
@@ -225,50 +224,13 @@ impl Placer {
         .then_some(last_instant)
     }
 
-    /// Moves the lease of a held directory shard away while this satellite is not usable, or is only
-    /// a substitute. It runs until it is cancelled.
-    pub(crate) async fn place_directory_shard(&self, shard: u16) {
-        let (holder, group) = (self.worker.address.satellite, GroupId::Directory(shard));
-        let voters = self.worker.schedule.get_directory_satellites(shard);
-        loop {
-            let usable: Vec<_> = voters.into_iter().filter(|it| self.is_usable(*it)).collect();
-            let members = self.groups.get_status(group).map(|it| it.voters).unwrap_or_default();
-            let leaders = usable.iter().chain(&members).copied().filter(|it| self.is_usable(*it));
-            let leader = leaders.min_by_key(|it| (!voters.contains(it), *it != holder));
-            let leader = leader.unwrap_or(holder);
-            let mut placement = Placement { leader, voters, learners: SmallVec::new() };
-            // Only a forced recovery leaves a single voter.
-            let is_alone = members.len() == 1;
-            if is_alone && (usable.iter().all(|it| *it == holder) || !voters.contains(&holder)) {
-                let unusable_hosts = self.list_unusable_hosts();
-                let is_usable = |satellite| {
-                    let host = self.worker.schedule.get_host(satellite);
-                    satellite == holder
-                        || (self.is_usable(satellite) && !unusable_hosts.contains(&host))
-                };
-                let substitutes = self.worker.schedule.select_directory_voters(shard, is_usable);
-                placement.learners.extend(substitutes.into_iter().filter(|it| *it != holder));
-                // The engine of a substitute does not know that the group is fixed.
-                placement.voters = [holder, placement.learners[0], placement.learners[1]];
-            }
-            let now = self.worker.get_time().monotonic;
-            self.groups.engine.borrow_mut().set_placement(now, group, placement);
-            let invalidation = self.placement_outdated.listen();
-            if is_alone {
-                self.worker.timers.run_until(now + READINESS_POLL_INTERVAL, invalidation).await;
-            } else {
-                invalidation.await;
-            }
-        }
-    }
-
     /// Returns how long the previous holder of a cell remains a learner. Its replica tells it which
     /// of its event streams must poll the successor, until the clients have moved the others.
     pub(crate) fn get_drain_duration(&self) -> Duration {
         self.worker.schedule.get_client_overlap()
     }
 
-    fn is_usable(&self, satellite: SatelliteId) -> bool {
+    pub(super) fn is_usable(&self, satellite: SatelliteId) -> bool {
         if satellite == self.worker.address.satellite {
             return self.groups.is_accepting_replicas();
         }

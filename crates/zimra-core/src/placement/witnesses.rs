@@ -1,9 +1,9 @@
-//! Derives from the schedule which satellites would know that a cell has left a membership.
+//! Derives from the schedule which satellites would know that a group has left a membership.
 
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use zimra_orbit::{Schedule, Tenure};
+use zimra_orbit::{NEAR_CANDIDATE_COUNT, Schedule, Tenure};
 use zimra_protocol::{CellId, GroupId, SatelliteId, Timestamp};
 use zimra_replication::WitnessSorter;
 
@@ -15,9 +15,16 @@ const SEARCHED_TENURE_COUNT: u32 = 1200;
 const NEAR_TENURE_COUNT: u32 = 8;
 
 pub(crate) fn create_witness_sorter(worker: Rc<Worker>) -> WitnessSorter {
-    Box::new(move |group, members, satellites| {
-        if let GroupId::Cell { cell, .. } = group {
+    Box::new(move |group, members, satellites| match group {
+        GroupId::Cell { cell, .. } => {
             sort_witnesses(&worker.schedule, cell, worker.get_time().wall, members, satellites);
+        }
+        // The near candidates know the voters. All shards share their further witnesses.
+        GroupId::Directory(shard) => {
+            let mut candidates = worker.schedule.list_directory_candidates(shard);
+            candidates.truncate(NEAR_CANDIDATE_COUNT);
+            let find_rank = |satellite: &_| candidates.iter().position(|it| it == satellite);
+            satellites.sort_by_cached_key(|satellite| find_rank(satellite).unwrap_or(usize::MAX));
         }
     })
 }

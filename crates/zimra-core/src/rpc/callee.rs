@@ -11,7 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use zimra_protocol::{Error, ErrorCode, LeaseNumber, MonotonicTime, SatelliteId, WorkClass, codec};
+use zimra_protocol::{
+    Error, ErrorCode, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkClass, WorkerAddress,
+    codec,
+};
 use zimra_service::{WorkerCall, WorkerReply};
 
 use crate::groups::Groups;
@@ -21,7 +24,7 @@ use crate::rpc::handlers::Handlers;
 use crate::rpc::outgoing::MAX_DEFERRAL;
 use crate::rpc::relay_routes::RelayRoutes;
 use crate::rpc::wire::{
-    Answer, Attempts, Caller, HolderCall, PeerMessage, Reply, Resolution, Route, Target,
+    Answer, Attempts, Caller, Holder, HolderCall, PeerMessage, Reply, Resolution, Route, Target,
 };
 use crate::worker::Worker;
 
@@ -97,9 +100,33 @@ impl Callee {
         body: Bytes,
     ) {
         match self.groups.resolve_target(route.target, route.lease_number) {
-            Resolution::Remote(holder) if holder.satellite == destination => {}
+            Resolution::Remote(holder) if holder.satellite == destination => {
+                self.groups.failovers.borrow_mut().add_caller(route.target, caller.address);
+            }
             Resolution::Absent => {}
             _ => self.accept_holder_call(caller, route, body),
+        }
+    }
+
+    /// Tells `caller` what is known here about the voters and the holder of `target`.
+    pub(crate) fn answer_voter_query(&self, caller: WorkerAddress, target: Target) {
+        let send = |message| {
+            RelayRoutes(&self.worker).send_message(caller, Priority::Interactive, &message)
+        };
+        send(PeerMessage::VoterReport {
+            target,
+            voters: self.groups.find_known_voters(target),
+            is_accepting_replicas: self.groups.is_accepting_replicas(),
+        });
+        match self.groups.resolve_target(target, 0) {
+            Resolution::Local(lease_number) => {
+                let satellite = self.worker.address.satellite;
+                send(PeerMessage::Elected(target, Holder { satellite, lease_number }));
+            }
+            Resolution::Remote(_) | Resolution::Pending => {
+                self.groups.failovers.borrow_mut().add_caller(target, caller);
+            }
+            Resolution::Absent => {}
         }
     }
 
@@ -197,14 +224,6 @@ impl Callee {
                         break self.forward_call(holder.satellite, caller, route, body);
                     }
                     Resolution::Remote(_) | Resolution::Absent => {
-                        if !self.groups.is_accepting_replicas() {
-                            let notice = PeerMessage::DecliningReplicas;
-                            RelayRoutes(&self.worker).send_message(
-                                caller.address,
-                                caller.priority,
-                                &notice,
-                            );
-                        }
                         (None, Err(ErrorCode::NotHolder.into()))
                     }
                 };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{
     CellId, Error, GroupId, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkClass,
@@ -37,8 +38,13 @@ pub(crate) enum PeerMessage<'a> {
     LinkBurst(MonotonicTime, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The receiver's bursts have shown that its link cannot carry the sender's cells.
     SlowLink,
-    /// Precedes a `NotHolder` from a satellite that holders skip in their placements.
-    DecliningReplicas,
+    /// Asks for a [`Self::VoterReport`] to the given worker, and for [`Self::Elected`] from the holder.
+    VoterQuery(WorkerAddress, Target),
+    VoterReport {
+        target: Target,
+        voters: Option<KnownVoters>,
+        is_accepting_replicas: bool,
+    },
     /// Asks for a check of the sender's own link.
     CheckLink(LinkCheck),
     /// Asks the receiver to pass an encoded message on to the given worker, as [`Self::Relayed`].

@@ -163,6 +163,7 @@ impl<M: StateMachine> Engine<M> {
                 | GroupMessage::VoteRequest(_)
                 | GroupMessage::Stream(_)
                 | GroupMessage::RecordTerm { .. }
+                | GroupMessage::VoterAnnouncement { .. }
         );
         // Senders retransmit. Dropping their requests bounds what queues up behind a stalled disk.
         if needs_disk && self.context.disk.is_full() {
@@ -201,6 +202,9 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::RecordTerm { term } => replica.handle_record_term(context, from, term),
             GroupMessage::TermRecorded { term } => replica.handle_term_recorded(from, term),
             GroupMessage::UnmarkedPosition(position) => replica.handle_unmarked_position(position),
+            GroupMessage::VoterAnnouncement { history } => {
+                replica.handle_voter_announcement(context, &history)
+            }
         });
     }
 
@@ -236,6 +240,9 @@ impl<M: StateMachine> Engine<M> {
                     term,
                     message,
                 );
+            }
+            GroupMessage::VoterAnnouncement { history } => {
+                return self.record_voters(group, tombstone, history);
             }
             _ => return,
         };

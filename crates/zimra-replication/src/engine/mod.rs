@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod dispatch;
+mod fixed_groups;
 mod prefetch;
 mod recorded_position;
 mod turn;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::codec::DecodeError;
 use zimra_protocol::{
     GroupId, LeaseNumber, LogOperation, LogRecord, MonotonicTime, SatelliteId, SlotTable,
@@ -24,7 +26,7 @@ use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
 use crate::recovery_term::count_recoveries;
 use crate::replica::{Replica, select_arbiters};
-use crate::tombstones::Tombstone;
+use crate::tombstones::{History, Tombstone};
 use crate::{
     CandidateRanker, Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId,
     ProposeError, ReadTicket, WallClock, WitnessSorter,
@@ -112,23 +114,6 @@ impl<M: StateMachine> Engine<M> {
         }
     }
 
-    /// Declares a group that stays on `satellites`. Each of them calls this at every start, before
-    /// it handles a message. The group's first election needs all three.
-    pub fn ensure_fixed_group(
-        &mut self,
-        now: MonotonicTime,
-        group: GroupId,
-        satellites: [SatelliteId; 3],
-    ) {
-        self.set_time(now);
-        if !self.replicas.contains_key(&group) {
-            let term = self.context.tombstones.get(group).map_or(0, |tombstone| tombstone.term);
-            let replica = Replica::create_fixed(&mut self.context, group, satellites, term);
-            self.insert_replica(group, replica);
-        }
-        self.update_replica(group, |replica, _| replica.set_fixed_satellites(satellites));
-    }
-
     /// Removes the local replica of a creation attempt that lost. The group's other replicas follow.
     pub fn remove_replica(&mut self, group: GroupId) {
         self.update_replica(group, Replica::dissolve);
@@ -214,6 +199,18 @@ impl<M: StateMachine> Engine<M> {
         }
     }
 
+    /// Returns the newest voters that the local replica, or else its tombstone, knows to be committed.
+    pub fn get_known_voters(&self, group: GroupId) -> Option<KnownVoters> {
+        let history = match self.replicas.get(&group) {
+            Some(replica) => replica.get_history(),
+            None => self.context.tombstones.get(group)?.history.clone(),
+        };
+        let History::Committed { position, satellites } = history else { return None };
+        let voters = satellites.to_vec();
+        (position.index > 0)
+            .then_some(KnownVoters { position: (position.term, position.index), voters })
+    }
+
     /// Returns whether `satellite` is retired, fails to answer heartbeats, has a stalled disk or declines
     /// replicas. It is false for other satellites that this engine has no reason to contact. The result
     /// changes only together with an [`Event::SuspicionChanged`].
@@ -243,12 +240,9 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Sets whether peers should name this satellite in placements. It replicates and votes in
-    /// either case. While false, it transfers the leases of its fixed groups.
+    /// either case.
     pub fn set_accepting_replicas(&mut self, is_accepting: bool) {
-        if self.context.is_accepting_replicas != is_accepting {
-            self.context.is_accepting_replicas = is_accepting;
-            self.wake_replicas(Replica::is_leader);
-        }
+        self.context.is_accepting_replicas = is_accepting;
     }
 
     /// Rewrites the group's replica or tombstone, so that its older records can be discarded.

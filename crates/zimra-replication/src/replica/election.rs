@@ -122,7 +122,7 @@ impl<M: StateMachine> Replica<M> {
     /// Writes a fixed group's first entry before a vote in its first election. That election is
     /// unanimous, so afterwards only a bad disk has an empty log.
     fn write_initial_entry(&mut self, context: &mut Context<M>) {
-        if self.state.is_some() && self.log.get_last().index == 0 {
+        if self.is_initial() {
             self.log.push(Entry { term: INITIAL_POSITION.term, payload: Payload::Empty });
             self.write_entries(context);
         }
@@ -148,12 +148,11 @@ impl<M: StateMachine> Replica<M> {
         is_granted: bool,
     ) -> VoteResponse {
         // A replica on an empty disk can learn the current term, which must not vouch for that disk.
-        let is_initial = self.state.is_some() && self.log.get_last().index == 0;
         VoteResponse {
             kind,
             is_granted,
             replica: Some(self.member.replica),
-            term: if is_initial { 0 } else { self.term },
+            term: if self.is_initial() { 0 } else { self.term },
             min_term: self.get_min_vote_term(),
             history: self.get_history(),
             slot_digest: context.slots.get_digest(),

@@ -3,7 +3,7 @@
 //! While a voter is unreachable, one replica that the placement drops during its checkpoint is kept.
 //! It replaces that voter once it has caught up, unless another replica has done so first.
 
-use zimra_protocol::{GroupId, SatelliteId, StateMachine};
+use zimra_protocol::{SatelliteId, StateMachine};
 
 use super::leader::Leader;
 use super::{Replica, RoleState};
@@ -33,10 +33,6 @@ impl<M: StateMachine> Replica<M> {
 
     pub(super) fn update_interim_voter(&mut self, context: &Context<M>) {
         let RoleState::Leader(leader) = &self.role else { return };
-        // A directory shard has no schedule, and must stay on its satellites.
-        if matches!(self.group, GroupId::Directory(_)) || self.fixed_satellites.is_some() {
-            return;
-        }
         let staging = leader.followers.iter().filter(|progress| progress.is_installing());
         let dropped = staging.map(|it| it.satellite).filter(|&it| self.is_unnamed(leader, it));
         let selected = (leader.interim_voter.into_iter().chain(dropped))

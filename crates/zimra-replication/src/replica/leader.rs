@@ -80,7 +80,7 @@ impl<M: StateMachine> Replica<M> {
         let last = self.log.get_last();
         let membership = self.log.get_membership();
         let is_forced = membership.has_single_voter() && self.term > 1;
-        let announcement = (is_forced || self.fixed_satellites.is_some())
+        let announcement = (is_forced || context.founders.contains_key(&self.group))
             .then(|| TermAnnouncement::new(context, membership));
         let leader = Leader {
             followers: Vec::new(),

@@ -4,6 +4,7 @@ mod arbiters;
 mod ballot;
 mod confirmation;
 mod election;
+mod fixed_group;
 mod follower;
 mod install;
 mod interim_voter;
@@ -97,7 +98,6 @@ pub(crate) struct Replica<M> {
     proposals: VecDeque<PendingProposal>,
     /// It confirms the earlier reads of its term.
     last_committed_proposal: Option<(Term, ProposalId)>,
-    fixed_satellites: Option<[SatelliteId; 3]>,
     /// Set when the engine should replace this replica by a tombstone with this history.
     removal: Option<History>,
     watermarks: Watermarks,
@@ -131,7 +131,6 @@ impl<M: StateMachine> Replica<M> {
             storage: Storage::default(),
             proposals: VecDeque::new(),
             last_committed_proposal: None,
-            fixed_satellites: None,
             removal: None,
             watermarks: Watermarks::default(),
             deadline: None,
@@ -186,29 +185,6 @@ impl<M: StateMachine> Replica<M> {
         replica.initialize_state(context, Position { term: 1, index: 1 }, membership);
         replica.acquire_lease(context, false);
         replica
-    }
-
-    /// Returns a replica of a fixed group as it would boot from the group's very first disk.
-    pub(crate) fn create_fixed(
-        context: &mut Context<M>,
-        group: GroupId,
-        satellites: [SatelliteId; 3],
-        term: Term,
-    ) -> Self {
-        let mut replica = Self::new(context, group, term, 0);
-        replica.is_from_disk = true;
-        let voters =
-            satellites.map(|satellite| Member { satellite, replica: ReplicaId::PLACEHOLDER });
-        replica.initialize_state(
-            context,
-            Position::default(),
-            Membership::from_voters(voters.into()),
-        );
-        replica
-    }
-
-    pub(crate) fn set_fixed_satellites(&mut self, satellites: [SatelliteId; 3]) {
-        self.fixed_satellites = Some(satellites);
     }
 
     pub(crate) fn get_state(&self) -> Option<&M> {
@@ -272,7 +248,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    fn get_history(&self) -> History {
+    pub(crate) fn get_history(&self) -> History {
         if self.state.is_none() {
             return self.previous_history.clone();
         }
@@ -326,10 +302,6 @@ impl<M: StateMachine> Replica<M> {
         if self.state.is_some() && (!is_leaderless || self.is_on_voter_satellite()) {
             return None;
         }
-        // Only a forced recovery excludes a satellite of a fixed group, and only until it returns.
-        if self.fixed_satellites.is_some() {
-            return None;
-        }
         let deadline = self.contacted_at + context.config.orphan_timeout;
         if deadline <= context.now {
             self.removal = Some(self.get_history());
@@ -350,7 +322,7 @@ impl<M: StateMachine> Replica<M> {
             }
             History::Dissolved => true,
         };
-        if is_superseded && self.fixed_satellites.is_none() {
+        if is_superseded {
             self.removal = Some(history.clone());
         }
     }
@@ -358,7 +330,7 @@ impl<M: StateMachine> Replica<M> {
     /// Removes this replica if it has committed an entry that conflicts with `history`, which
     /// another satellite committed in an earlier term. Only a superseded membership can do so.
     pub(crate) fn handle_conflict(&mut self, context: &mut Context<M>, history: History) {
-        if self.commit.conflicts_with(history.get_position()) && self.fixed_satellites.is_none() {
+        if self.commit.conflicts_with(history.get_position()) {
             tracing::error!(group = ?self.group, "removing a replica of a superseded membership");
             self.become_leaderless(context);
             self.removal = Some(history);
@@ -372,6 +344,8 @@ impl<M: StateMachine> Replica<M> {
         self.save_last_confirmation(context);
         let history = self.removal.take().unwrap_or_default();
         let term = self.term.max(history.get_position().term);
+        // An empty disk must remain a bad one, whatever outdated history it has been told.
+        let history = if self.is_initial() { History::Unknown } else { history };
         let has_hint = term == self.term && history != History::Dissolved;
         let holder = self.get_lease().holder.filter(|_| has_hint);
         let tombstone = Tombstone {

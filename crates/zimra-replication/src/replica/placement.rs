@@ -19,13 +19,7 @@ use crate::membership::{Member, Membership, ReplicaId, Voters};
 use crate::message::Notice;
 
 impl<M: StateMachine> Replica<M> {
-    pub(crate) fn set_placement(&mut self, context: &mut Context<M>, mut placement: Placement) {
-        if let Some(satellites) = self.fixed_satellites {
-            placement.voters = satellites;
-            if !self.log.get_membership().has_single_voter() {
-                placement.learners.clear();
-            }
-        }
+    pub(crate) fn set_placement(&mut self, context: &mut Context<M>, placement: Placement) {
         for &satellite in placement.voters.iter().chain(&placement.learners) {
             self.add_follower(context, satellite);
         }
@@ -42,9 +36,6 @@ impl<M: StateMachine> Replica<M> {
 
     /// Takes the next step. Returns the successor if that step is a transfer.
     pub(super) fn converge_to_placement(&mut self, context: &mut Context<M>) -> Option<Member> {
-        for satellite in self.fixed_satellites.into_iter().flatten() {
-            self.add_follower(context, satellite);
-        }
         let RoleState::Leader(leader) = &self.role else { return None };
         if self.commit.term < self.term || self.commit < self.log.get_membership_position() {
             return None;
@@ -81,31 +72,21 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn select_successor(&self, context: &Context<M>, leader: &Leader) -> Option<Member> {
-        let find_eligible = |satellite| {
-            let member = self.find_caught_up(context, leader, satellite)?;
-            let is_voter = self.log.get_membership().contains(member);
-            (is_voter && !context.peers.is_suspected(satellite)).then_some(member)
-        };
-        match (&leader.placement, self.fixed_satellites) {
-            (Some(placement), _) => find_eligible(placement.leader),
-            // A fixed group cannot leave a draining satellite, but its lease can.
-            (None, Some(satellites)) if !context.is_accepting_replicas => {
-                satellites.into_iter().find_map(find_eligible)
-            }
-            (None, _) => None,
-        }
+        let satellite = leader.placement.as_ref()?.leader;
+        let member = self.find_caught_up(context, leader, satellite)?;
+        let is_voter = self.log.get_membership().contains(member);
+        (is_voter && !context.peers.is_suspected(satellite)).then_some(member)
     }
 
     /// Returns the satellites that should have voters, beginning with the intended leader.
     fn list_target_satellites(&self, leader: &Leader) -> SmallVec<[SatelliteId; 3]> {
-        match (&leader.placement, self.fixed_satellites) {
-            (Some(placement), _) => {
+        match &leader.placement {
+            Some(placement) => {
                 let mut satellites = placement.voters;
                 satellites.sort_by_key(|&satellite| satellite != placement.leader);
                 satellites.into()
             }
-            (None, Some(satellites)) => satellites.into(),
-            (None, None) => self.log.get_membership().iter().map(|voter| voter.satellite).collect(),
+            None => self.log.get_membership().iter().map(|voter| voter.satellite).collect(),
         }
     }
 
@@ -123,8 +104,7 @@ impl<M: StateMachine> Replica<M> {
             if leader.announcement.as_ref().is_some_and(|it| !it.is_finished(context)) {
                 return None;
             }
-            return (self.select_first_voters(context, leader, &targets))
-                .or_else(|| self.select_substitute_voters(context, leader));
+            return self.select_first_voters(context, leader, &targets);
         }
         let mut replicas = leader.followers.iter().filter_map(|progress| progress.get_member());
         if replicas.all(|member| current.contains(member)) {
@@ -166,7 +146,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Grows a group from one voter to three. After a forced recovery, one of them may be a
-    /// placeholder for an unreachable satellite, since a fixed group returns to that satellite.
+    /// placeholder for an unreachable satellite, since only two may be left.
     /// A new group waits for another placement instead, because a recovery would count a
     /// satellite that never had the group as a bad disk.
     fn select_first_voters(
@@ -190,15 +170,6 @@ impl<M: StateMachine> Replica<M> {
         }
         let live_voters = voters.iter().filter(|voter| voter.replica != ReplicaId::PLACEHOLDER);
         (voters.len() == 3 && live_voters.count() >= 2).then_some(voters)
-    }
-
-    /// Grows a fixed group onto the learners of its placement, because it cannot commit or survive
-    /// a restart while its other satellites are lost. They replace these voters when they return.
-    fn select_substitute_voters(&self, context: &Context<M>, leader: &Leader) -> Option<Voters> {
-        let placement = leader.placement.as_ref().filter(|_| self.fixed_satellites.is_some())?;
-        let mut targets = vec![self.member.satellite];
-        targets.extend(&placement.learners);
-        self.select_first_voters(context, leader, &targets)
     }
 
     /// Returns whether neither the membership nor an existing placement names `satellite`.

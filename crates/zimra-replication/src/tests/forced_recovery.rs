@@ -64,7 +64,7 @@ fn recovery_on_good_disks_needs_only_half_of_the_arbiters() {
 }
 
 #[test]
-fn fixed_group_does_not_start_again_empty_beside_its_substitute_voters() {
+fn fixed_group_does_not_start_again_empty_beside_its_recovered_voters() {
     let mut cluster = Cluster::new(5, Config::default(), 1);
     cluster.is_fixed = true;
     cluster.hosts = vec![0, 1, 2, 3, 3];
@@ -72,7 +72,7 @@ fn fixed_group_does_not_start_again_empty_beside_its_substitute_voters() {
     (0..2).for_each(|node| cluster.crash(node));
     cluster.run_for(from_ms(2000));
     cluster.checker = Checker::default();
-    cluster.set_placement(build_placement(2, [0, 1, 2], &[3, 4]));
+    cluster.set_placement(build_placement(2, [2, 3, 4], &[]));
     cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
     cluster.run_for(from_ms(3000));
     cluster.write(2, 0);

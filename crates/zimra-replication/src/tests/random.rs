@@ -14,6 +14,16 @@ const FAULTS_PER_ROUND: usize = 25;
 /// Runs rounds of faults, each with one satellite whose disk may be bad, and each followed by
 /// convergence.
 fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) {
+    run_rounds(defect, |config| match seed % 4 {
+        0 => Cluster::start_fixed(config, seed),
+        extra_count => Cluster::start_with(3 + extra_count as usize, config, seed),
+    })
+}
+
+fn run_rounds(
+    defect: Option<Defect>,
+    start_cluster: impl FnOnce(Config) -> Cluster,
+) -> (Cluster, Result<(), String>) {
     // Small bounds make compaction and checkpoints frequent.
     let config = Config {
         max_log_bytes: 2000,
@@ -21,10 +31,7 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) 
         staging_bytes_per_second: 2 << 20,
         ..Config::default()
     };
-    let mut cluster = match seed % 4 {
-        0 => Cluster::start_fixed(config, seed),
-        extra_count => Cluster::start_with(3 + extra_count as usize, config, seed),
-    };
+    let mut cluster = start_cluster(config);
     cluster.panics_on_violation = false;
     // A defect must show in what a client can observe.
     cluster.checker.ignores_hints = defect.is_some();
@@ -33,7 +40,7 @@ fn run_seed(seed: u64, defect: Option<Defect>) -> (Cluster, Result<(), String>) 
         cluster.latency = from_ms(*[1, 3, 3, 15, 150].choose(&mut cluster.random).unwrap());
         let bad_node = cluster.random.random_range(0..cluster.nodes.len());
         for _ in 0..FAULTS_PER_ROUND {
-            if !cluster.is_fixed && cluster.random.random_bool(0.4) {
+            if cluster.nodes.len() > 3 && cluster.random.random_bool(0.4) {
                 change_placement(&mut cluster);
                 run_briefly(&mut cluster);
             }
@@ -111,6 +118,20 @@ fn random_faults_preserve_safety_and_progress() {
         if let Err(error) = result.and_then(|()| depose_holder(&mut cluster)) {
             panic!("seed {seed}: {error}");
         }
+    }
+}
+
+#[test]
+fn random_faults_preserve_a_fixed_group_that_leaves_its_founders() {
+    let first_seed = read_option("ZIMRA_FIRST_SEED", 0);
+    for seed in first_seed..first_seed + read_option("ZIMRA_SEED_COUNT", 100) {
+        let (_, result) = run_rounds(None, |config| {
+            let mut cluster = Cluster::new(4 + seed as usize % 4, config, seed);
+            cluster.is_fixed = true;
+            cluster.heal_and_check().unwrap();
+            cluster
+        });
+        assert_eq!(result, Ok(()), "seed {seed}");
     }
 }
 

@@ -141,10 +141,11 @@ fn suspicion_outlasts_the_placement_and_clears_on_return() {
 }
 
 #[test]
-fn draining_satellite_is_suspected_and_transfers_its_fixed_group() {
+fn draining_satellite_is_suspected_after_its_transfer() {
     let mut cluster = Cluster::start_fixed(Config::default(), 1);
     let draining = cluster.find_readable().unwrap();
     cluster.call_engine(draining, |engine, _| engine.set_accepting_replicas(false));
+    cluster.set_placement(build_placement((draining + 1) % 3, [0, 1, 2], &[]));
     cluster.run_for(from_ms(200));
     let holder = cluster.find_readable().unwrap();
     assert_eq!(cluster.get_role(draining), Some(Role::Follower));

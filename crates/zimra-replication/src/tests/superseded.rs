@@ -145,6 +145,7 @@ fn fixed_group_with_two_empty_disks_waits_for_a_forced_recovery() {
     assert_eq!(cluster.get_role(2), Some(Role::Booting));
     assert_eq!(cluster.get_status(2).unwrap().waiting_for, [0, 1].map(SatelliteId));
     cluster.checker = Checker::default();
+    cluster.set_placement(build_placement(2, [0, 1, 2], &[]));
     cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
     cluster.wait_for_convergence();
     assert_eq!(cluster.count_commands(0), Some(2));

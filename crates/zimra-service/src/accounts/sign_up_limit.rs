@@ -1,6 +1,6 @@
 //! The limit on the sign-ups of one terminal, whichever workers and satellites it sends them to.
 //!
-//! Three fixed satellites each count all sign-ups of a terminal, and the first answer decides. So
+//! The voters of one directory shard each count all sign-ups of a terminal, and the first answer decides. So
 //! the limit survives handoffs, and two of the three can fail without delaying a sign-up.
 
 use futures::future::select_ok;
@@ -29,7 +29,7 @@ pub(super) struct SignUpBuckets {
 pub(super) async fn admit_sign_up(service: &Service, terminal: u64) -> Result<(), Error> {
     take_token(service, &service.accounts.sign_ups.local, terminal)?;
     let shard = select_bucket(terminal, service.cluster.directory_shard_count);
-    let calls = service.schedule.get_directory_satellites(shard).map(|satellite| {
+    let calls = service.host.list_directory_voters(shard).into_iter().map(|satellite| {
         let address = WorkerAddress { satellite, worker: 0 };
         Box::pin(service.call_worker(address, CountSignUp(terminal), CallOptions::default()))
     });

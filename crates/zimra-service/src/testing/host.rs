@@ -93,6 +93,10 @@ impl Host for TestHost {
         state.ok_or(ErrorCode::NotHolder.into())
     }
 
+    fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {
+        self.world.schedule.get_directory_satellites(shard).into()
+    }
+
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
         if self.world.released_cell.get() == Some(cell) {
             return Some(Ref::map(self.world.cells.borrow(), |cells| &cells[&cell].state));

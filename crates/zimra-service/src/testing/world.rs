@@ -92,7 +92,7 @@ pub(super) struct World {
     pub(super) wall_offset_us: Cell<i64>,
     pub(super) random: RefCell<ChaCha8Rng>,
     config: Arc<ClusterConfig>,
-    schedule: Arc<Schedule>,
+    pub(super) schedule: Arc<Schedule>,
     spawner: LocalSpawner,
     time: Cell<MonotonicTime>,
     events: RefCell<BTreeMap<(MonotonicTime, u64), Event>>,

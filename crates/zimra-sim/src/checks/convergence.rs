@@ -34,7 +34,11 @@ type Replicas<'a> = BTreeMap<SatelliteId, (&'a NodeCore, GroupStatus)>;
 
 /// Returns each subject that has not converged, with the reason.
 pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
-    let groups = collect_replicas(cluster).into_iter().map(|(group, replicas)| {
+    let mut groups = collect_replicas(cluster);
+    for shard in 0..cluster.config.directory_shard_count {
+        groups.entry(GroupId::Directory(shard)).or_default();
+    }
+    let groups = groups.into_iter().map(|(group, replicas)| {
         let result = check_group(cluster, group, &replicas).map_err(|reason| {
             let statuses = replicas.iter().map(|(satellite, (_, status))| (satellite.0, status));
             format!("{reason}; replicas: {:?}", BTreeMap::from_iter(statuses))
@@ -153,7 +157,10 @@ fn check_group(cluster: &Cluster, group: GroupId, replicas: &Replicas) -> Result
     if status.is_joint {
         return Err("a membership change is in progress".into());
     }
-    let GroupId::Cell { cell, .. } = group else { return Ok(()) };
+    let cell = match group {
+        GroupId::Cell { cell, .. } => cell,
+        GroupId::Directory(shard) => return check_directory_shard(cluster, shard, replicas),
+    };
     let scheduled = cluster.schedule.select_voters(cell, cluster.get_time(), |_| true);
     if holder != scheduled[0] || !scheduled.iter().all(|voter| status.voters.contains(voter)) {
         return Err(format!("the scheduled voters are {scheduled:?}"));
@@ -172,6 +179,27 @@ fn check_group(cluster: &Cluster, group: GroupId, replicas: &Replicas) -> Result
         if replica_state.is_none_or(|other| other.take_checkpoint().ne(state.take_checkpoint())) {
             return Err(format!("the state on satellite {satellite} differs from the holder's"));
         }
+    }
+    Ok(())
+}
+
+/// Checks that only three replicas exist, equally far, and on three hosts and in three planes as far
+/// as the running satellites have them.
+fn check_directory_shard(cluster: &Cluster, shard: u16, replicas: &Replicas) -> Result<(), String> {
+    let (schedule, voters) = (&cluster.schedule, Vec::from_iter(replicas.keys().copied()));
+    if voters.len() != 3 {
+        return Err(format!("the shard has {} replicas", voters.len()));
+    }
+    let mut running = schedule.list_directory_candidates(shard);
+    running.retain(|id| {
+        cluster.satellites.get(id).is_none_or(|it| it.responsive_since < cluster.get_time())
+    });
+    let [actual, expected] = [&voters, &running].map(|it| schedule.measure_spread(it));
+    if actual != expected {
+        return Err(format!("the voters have {actual:?}, and the running satellites {expected:?}"));
+    }
+    if BTreeSet::from_iter(replicas.values().map(|(_, status)| status.commit_index)).len() > 1 {
+        return Err("the replicas' commit indexes differ".into());
     }
     Ok(())
 }

@@ -134,7 +134,7 @@ impl Cluster {
             stopped_until: START_TIME,
         };
         for shard in 0..cluster.config.directory_shard_count {
-            for satellite in cluster.schedule.get_directory_satellites(shard) {
+            for satellite in cluster.schedule.get_directory_founders(shard) {
                 cluster.apply_conditions(satellite);
             }
         }

@@ -5,6 +5,7 @@
 mod creation;
 #[cfg(debug_assertions)]
 mod defects;
+mod directory_healing;
 mod failover;
 mod far_requests;
 mod forced_recovery;

@@ -14,6 +14,7 @@ mod http;
 mod identity;
 mod isolation;
 mod launcher;
+mod lost_voters;
 mod maintenance;
 mod monitoring;
 mod operator_faults;

@@ -28,14 +28,14 @@ fn kill_satellite(environment: &Environment, id: impl Display, duration_ms: u32)
     environment.expect_success(&format!("fault kill --satellite {id} --duration-ms {duration_ms}"));
 }
 
-fn kill_satellites(environment: &Environment, ids: &[Value], duration_ms: u32) {
+pub(crate) fn kill_satellites(environment: &Environment, ids: &[Value], duration_ms: u32) {
     // A paused holder stages no replacement for the replicas that are killed before it.
     let satellites = list_satellites(environment).into_iter().filter(|it| ids.contains(&it["id"]));
     satellites.filter_map(|it| it["pid"].as_u64()).for_each(|pid| send_signal(pid, Signal::STOP));
     ids.iter().for_each(|id| kill_satellite(environment, id, duration_ms));
 }
 
-fn list_replica_ids(cell: &Value) -> Vec<Value> {
+pub(crate) fn list_replica_ids(cell: &Value) -> Vec<Value> {
     let voters = cell["replicas"].as_array().unwrap().iter().chain([&cell["owner"]]);
     let ids = voters.map(|voter| &voter["id"]).chain(cell["learners"].as_array().unwrap());
     ids.filter(|id| !id.is_null()).cloned().collect()
@@ -43,7 +43,7 @@ fn list_replica_ids(cell: &Value) -> Vec<Value> {
 
 const RECOVER_SHARD: &str = "recover --directory-shard 0 --accept-data-loss";
 /// The duration of a fault that lasts until the test ends it.
-const UNLIMITED_MS: u32 = 600_000;
+pub(crate) const UNLIMITED_MS: u32 = 600_000;
 
 /// A cluster whose only directory shard has one voter left, which missed the creation of a cell.
 struct LaggingDirectory {
@@ -245,7 +245,7 @@ fn cell_that_returns_after_the_registration_claims_its_entry_again() {
 }
 
 #[test]
-fn recovered_directory_shard_serves_without_its_own_satellites() {
+fn recovered_directory_shard_serves_without_its_first_voters() {
     let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
     environment.expect_success(RECOVER_SHARD);
     wait_until("the shard has three voters", || {
@@ -257,7 +257,7 @@ fn recovered_directory_shard_serves_without_its_own_satellites() {
 }
 
 #[test]
-fn directory_shard_that_is_recovered_from_a_substitute_commits_again() {
+fn directory_shard_that_is_recovered_from_a_new_voter_commits_again() {
     let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
     environment.expect_success(RECOVER_SHARD);
     let find_shard = |list: &str| {
@@ -267,7 +267,7 @@ fn directory_shard_that_is_recovered_from_a_substitute_commits_again() {
     wait_until("the shard has three voters", || find_shard("under_replicated").is_none());
     kill_satellite(environment, survivor, UNLIMITED_MS);
     let mut holder = Value::Null;
-    wait_until("a substitute holds the lease", || {
+    wait_until("a new voter holds the lease", || {
         holder = find_shard("under_replicated").unwrap_or_default()["holder"].take();
         holder.is_u64() && holder != json!(survivor)
     });

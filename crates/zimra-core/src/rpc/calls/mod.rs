@@ -14,6 +14,7 @@
 mod budget;
 mod peers;
 mod router;
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,7 @@ use zimra_protocol::{
 
 use self::budget::ResendBudget;
 use self::router::{Guesses, Router};
+pub(crate) use self::search::send_voter_queries;
 use crate::rpc::wire::{
     Answer, Attempts, CallTraits, Caller, Holder, PeerMessage, Reply, Resolution, Route, Target,
 };
@@ -456,6 +458,11 @@ impl<T> Calls<T> {
             || !is_holder_silent && self.take_token(now.monotonic, call.request.traits);
         if is_allowed {
             self.send_attempt(context, id, call, target, holder);
+            if reported.is_none() && call.failure_count > 0 {
+                let satellites = self.router.start_search(now, target, &call.guesses);
+                let worker = target.to_group(0).select_worker(self.worker_layout);
+                send_voter_queries(context, self.address, target, worker, &satellites);
+            }
         } else {
             call.failure_count += 1;
             call.wake_at = now.monotonic + ATTEMPT_MARGIN;
@@ -498,7 +505,8 @@ impl<T> Calls<T> {
         // A lost attempt on a distant satellite costs much of a request's time. So unless that
         // satellite has lately sent a frame, another voter gets a copy, and discards it if the
         // satellite holds the lease. A discarded copy is never answered, so it would hide a refusal.
-        if round_trip >= ATTEMPT_MARGIN / 2
+        // A directory shard's failover takes round trips between planes, so it is distant for all.
+        if (round_trip >= ATTEMPT_MARGIN / 2 || matches!(target, Target::Directory(_)))
             && priority < Priority::Bulk
             && !traits.may_write_after_refusal
             && let Some(satellite) = self.router.find_backup(now, target, to.satellite)

@@ -9,8 +9,6 @@ use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable};
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
 const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
-/// How long a satellite is assumed to decline replicas after it has said so.
-const DECLINING_DURATION: Duration = Duration::from_secs(10);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 
@@ -19,7 +17,8 @@ struct Peer {
     last_frame_at: Option<MonotonicTime>,
     last_reply_at: Option<MonotonicTime>,
     unresponsive_until: MonotonicTime,
-    declining_until: MonotonicTime,
+    /// When the last report arrived, if it said that this peer accepts replicas.
+    accepted_at: Option<MonotonicTime>,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
 }
@@ -37,14 +36,20 @@ impl Peers {
             && !self.slots.is_retired(satellite)
     }
 
-    /// Returns whether a holder would place a replica on `satellite`, as far as is known here.
-    pub(crate) fn is_usable(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
-        self.is_responsive(now, satellite)
-            && self.by_satellite.get(&satellite).is_none_or(|peer| peer.declining_until <= now)
+    /// Returns whether `satellite` has reported, at `time` or later, that it accepts replicas.
+    pub(crate) fn has_accepted_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
+        self.by_satellite.get(&satellite).is_some_and(|peer| peer.accepted_at >= Some(time))
     }
 
-    pub(crate) fn record_declining(&mut self, now: MonotonicTime, satellite: SatelliteId) {
-        self.by_satellite.entry(satellite).or_default().declining_until = now + DECLINING_DURATION;
+    pub(crate) fn record_report(
+        &mut self,
+        now: MonotonicTime,
+        from: SatelliteId,
+        is_accepting_replicas: bool,
+    ) {
+        let peer = self.by_satellite.entry(from).or_default();
+        peer.accepted_at = is_accepting_replicas.then_some(now);
+        peer.unresponsive_until = MonotonicTime::default();
     }
 
     /// Returns whether `satellite` has sent no frame for `duration`.

@@ -10,9 +10,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_orbit::Schedule;
+use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
 
 use super::peers::Peers;
+use super::search::Search;
 use crate::rpc::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
@@ -35,14 +37,14 @@ pub(crate) struct Router {
 
 /// What is known about one target during one tenure.
 struct Entry {
-    /// The scheduled voters, owner first, then the previous owner, which may hand off late.
+    /// The scheduled voters, owner first, then the previous owner, which may hand off late. A
+    /// search replaces them with the voters that it finds.
     candidates: SmallVec<[SatelliteId; 4]>,
     validity: Range<Timestamp>,
     /// The newest holder that has answered a call, or was reported as elected.
     last_holder: Option<Holder>,
     is_successor_expected: bool,
-    /// The number of a directory shard's possible substitutes that were tried since it last answered.
-    substitute_guess_count: usize,
+    search: Option<Box<Search>>,
 }
 
 impl Entry {
@@ -59,13 +61,7 @@ impl Entry {
                 Timestamp(0)..Timestamp(u64::MAX),
             ),
         };
-        Self {
-            candidates,
-            validity,
-            last_holder: None,
-            is_successor_expected: false,
-            substitute_guess_count: 0,
-        }
+        Self { candidates, validity, last_holder: None, is_successor_expected: false, search: None }
     }
 }
 
@@ -117,11 +113,20 @@ impl Router {
         let create_entry = || Entry::new(&self.schedule, target, now.wall);
         let entry = self.entries.entry(target).or_insert_with(create_entry);
         if !entry.validity.contains(&now.wall) {
-            *entry = create_entry();
+            let expired = std::mem::replace(entry, create_entry());
+            // A holder that took a search to find stands in for the owners before its own tenure.
+            if expired.search.is_some()
+                && expired.validity.end == entry.validity.start
+                && expired
+                    .last_holder
+                    .is_some_and(|it| Some(&it.satellite) != entry.candidates.last())
+            {
+                (entry.last_holder, entry.search) = (expired.last_holder, expired.search);
+            }
         }
         if !entry.is_successor_expected && now.wall + CONNECTION_LEAD >= entry.validity.end {
             entry.is_successor_expected = true;
-            self.expected_peers.push(entry.candidates[1]);
+            self.expected_peers.extend(entry.candidates.get(1));
         }
         if guess_count > 0 {
             // A forced recovery can lower the lease number, so a failed guess also forgets it.
@@ -130,36 +135,17 @@ impl Router {
         let last_holder = entry.last_holder.map(|holder| holder.satellite);
         let is_responsive = |it: &SatelliteId| self.peers.is_responsive(now.monotonic, *it);
         let responsive = last_holder.iter().chain(&entry.candidates).copied().find(is_responsive);
-        // After a forced recovery, a shard can be served without its own satellites. Those still get
-        // every third guess.
-        if let (Target::Directory(shard), None, 0 | 1) = (target, responsive, guess_count % 3) {
-            let mut substitutes = self.schedule.list_directory_substitutes(shard);
-            let start = entry.substitute_guess_count % substitutes.len();
-            substitutes.rotate_left(start);
-            let index = substitutes.iter().position(is_responsive).unwrap_or(0);
-            entry.substitute_guess_count = start + index + 1;
-            return substitutes[index];
-        }
         let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
-        // A cell's holder replaces voters that are silent. It also replaces those that decline
-        // replicas, which only a whole pass of failed guesses suggests. Each substitute that
-        // declines them too says so, which moves the search on.
-        let voters = &entry.candidates[..3];
-        let are_voters_silent = !voters.iter().any(is_responsive);
-        if let (Target::Cell(cell), 1..) = (target, guess_count)
-            && (are_voters_silent || guess_count / GUESS_ORDER.len() % 2 == 1)
-        {
-            // It may have been the caller that was cut off.
-            if are_voters_silent && guess_count.is_multiple_of(3) {
-                return voters[(guess_count / 3 - 1) % voters.len()];
-            }
-            let is_usable = |satellite| {
-                !voters.contains(&satellite) && self.peers.is_usable(now.monotonic, satellite)
-            };
-            return self.schedule.select_voters(cell, now.wall, is_usable)[index % voters.len()];
-        }
         let scheduled = entry.candidates[index % entry.candidates.len()];
         responsive.filter(|_| guess_count == 0).unwrap_or(scheduled)
+    }
+
+    /// Returns the voters of `shard` that the last search found, or else its first candidates.
+    pub(crate) fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {
+        match self.entries.get(&Target::Directory(shard)) {
+            Some(entry) => entry.candidates.to_vec(),
+            None => self.schedule.get_directory_satellites(shard).into(),
+        }
     }
 
     /// Returns another candidate for `target` if `destination` is silent.
@@ -184,7 +170,39 @@ impl Router {
     pub(crate) fn record_holder(&mut self, target: Target, holder: Holder) {
         if let Some(entry) = self.entries.get_mut(&target) {
             entry.last_holder = entry.last_holder.max(Some(holder));
-            entry.substitute_guess_count = 0;
+        }
+    }
+
+    /// Returns the satellites to query for the voters of `target`, after the failed `guesses` of a call.
+    ///
+    /// Nothing predicts the moves of a directory shard, so one failure suffices. A cell has left its
+    /// scheduled voters only if all are silent, or decline replicas, which a whole pass of failed
+    /// guesses suggests.
+    pub(crate) fn start_search(
+        &mut self,
+        now: Now,
+        target: Target,
+        guesses: &Guesses,
+    ) -> Vec<SatelliteId> {
+        let Some(entry) = self.entries.get_mut(&target) else {
+            return Vec::new();
+        };
+        let mut voters = entry.candidates.iter().take(3);
+        if matches!(target, Target::Cell(_))
+            && guesses.count <= GUESS_ORDER.len()
+            && voters.any(|voter| self.peers.is_responsive(now.monotonic, *voter))
+        {
+            return Vec::new();
+        }
+        entry.search.get_or_insert_default().start_round(&self.schedule, &self.peers, now, target)
+    }
+
+    /// Directs the guesses for `target` to `voters`, if they are the newest result of its search.
+    pub(crate) fn record_voters(&mut self, target: Target, voters: KnownVoters) {
+        if let Some(Entry { candidates, search: Some(search), .. }) = self.entries.get_mut(&target)
+            && let Some(satellites) = search.record_voters(voters)
+        {
+            *candidates = satellites.into();
         }
     }
 }

@@ -45,6 +45,7 @@ impl Context for MockContext {
         let (caller, route, is_backup) = match *message {
             PeerMessage::HolderCall(caller, route, _) => (caller, route, false),
             PeerMessage::BackupCall(_, caller, route, _) => (caller, route, true),
+            PeerMessage::VoterQuery(..) => return,
             _ => panic!("only calls to holders are expected"),
         };
         let time_ms = (self.now.get().monotonic - START.monotonic).as_millis();

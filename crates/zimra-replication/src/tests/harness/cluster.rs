@@ -152,7 +152,7 @@ impl Cluster {
         engine.set_hosts(self.hosts.as_slice().into());
         let wall_time = self.wall_time.clone();
         engine.set_wall_clock(Box::new(move || wall_time.get()));
-        if self.is_fixed && node < 3 {
+        if self.is_fixed {
             engine.ensure_fixed_group(self.now, GROUP, [0, 1, 2].map(SatelliteId));
         }
         self.nodes[node].engine = Some(engine);

@@ -1,0 +1,80 @@
+//! [`Search`]: finds a group that is not on the satellites where a caller expects it.
+//!
+//! Each guess of a vacant satellite costs a timeout, so a search queries a window of candidates at
+//! once. Holders place a group on its first usable candidates. A search therefore continues past a
+//! window only if none of its satellites accepts replicas, and a group that is merely unavailable
+//! makes no caller connect to the whole constellation.
+
+use std::time::Duration;
+
+use zimra_orbit::{NEAR_CANDIDATE_COUNT, Schedule};
+use zimra_protocol::admin::KnownVoters;
+use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
+
+use super::peers::Peers;
+use super::{ATTEMPT_MARGIN, Context};
+use crate::rpc::wire::{PeerMessage, Target};
+
+/// The least time between two rounds of queries. It exceeds the longest round trip.
+const ROUND_INTERVAL: Duration = ATTEMPT_MARGIN.saturating_mul(2);
+
+#[derive(Default)]
+pub(super) struct Search {
+    started_at: Option<MonotonicTime>,
+    /// The window that the last round queried besides the first.
+    window_index: usize,
+    /// The newest report of the last round. A forced recovery can lower the lease number.
+    newest_voters: Option<KnownVoters>,
+}
+
+impl Search {
+    /// Returns the satellites to query, which are none if the last round is too recent.
+    pub(super) fn start_round(
+        &mut self,
+        schedule: &Schedule,
+        peers: &Peers,
+        now: Now,
+        target: Target,
+    ) -> Vec<SatelliteId> {
+        if self.started_at.is_some_and(|time| now.monotonic < time + ROUND_INTERVAL) {
+            return Vec::new();
+        }
+        let candidates = match target {
+            Target::Cell(cell) => schedule.list_cell_candidates(cell, now.wall),
+            Target::Directory(shard) => schedule.list_directory_candidates(shard),
+        };
+        let windows = Vec::from_iter(candidates.chunks(NEAR_CANDIDATE_COUNT));
+        if let Some(time) = self.started_at.replace(now.monotonic) {
+            let has_accepted = |index: &usize| {
+                windows[*index].iter().any(|it| peers.has_accepted_since(*it, time))
+            };
+            let next_index = (self.window_index + 1) % windows.len();
+            self.window_index =
+                [0, self.window_index].into_iter().find(has_accepted).unwrap_or(next_index);
+        }
+        self.newest_voters = None;
+        let further = if self.window_index > 0 { windows[self.window_index] } else { &[] };
+        [windows[0], further].concat()
+    }
+
+    /// Returns the satellites of `voters` if no report of this round is newer.
+    pub(super) fn record_voters(&mut self, voters: KnownVoters) -> Option<&[SatelliteId]> {
+        let is_newest = self.newest_voters.as_ref().is_none_or(|newest| *newest < voters);
+        (is_newest && !voters.voters.is_empty())
+            .then(|| self.newest_voters.insert(voters).voters.as_slice())
+    }
+}
+
+/// Asks `worker` of each of `satellites` to report to `caller` what it knows about `target`.
+pub(crate) fn send_voter_queries(
+    context: &impl Context,
+    caller: WorkerAddress,
+    target: Target,
+    worker: u8,
+    satellites: &[SatelliteId],
+) {
+    let query = PeerMessage::VoterQuery(caller, target);
+    for &satellite in satellites {
+        context.send_message(WorkerAddress { satellite, worker }, Priority::Interactive, &query);
+    }
+}

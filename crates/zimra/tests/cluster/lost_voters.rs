@@ -1,0 +1,96 @@
+//! Voters that do not return: their replacement, and what `zimra status` says about their group.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use zimra_config::ClusterConfig;
+
+use crate::harness::{Environment, Server, wait_until};
+use crate::http::{PASSWORD, User};
+use crate::operator_faults::{UNLIMITED_MS, kill_satellites, list_replica_ids};
+
+/// Returns the first group in `list` of the cluster's status that has the field `kind`.
+fn find_group(environment: &Environment, list: &str, kind: &str) -> Option<Value> {
+    let groups = environment.get_status("")[list].as_array().unwrap().clone();
+    groups.into_iter().find(|group| group.get(kind).is_some())
+}
+
+/// Starts a cluster with one directory shard and the account "ada", and returns the shard's voters.
+fn start_cluster(environment: &Environment) -> (Server, User, Vec<Value>) {
+    environment.extend_profile("directory_shard_count = 1");
+    let server = environment.start_cluster("--time-scale 0.001");
+    let ada = User::sign_up_with_retries(&server, "ada");
+    environment.expect_success("status --wait-healthy");
+    let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
+    let voters = config.build_schedule().unwrap().get_directory_satellites(0);
+    (server, ada, voters.map(|voter| json!(voter)).into())
+}
+
+fn wait_for_sign_in(user: &User) {
+    let body = json!({"handle": "ada", "password": PASSWORD});
+    wait_until("the sign-in succeeds", || {
+        user.with_token("").send_request("POST", "/v1/sessions", "", body.clone()).0 == 201
+    });
+}
+
+fn sort_ids(ids: &[Value]) -> Value {
+    let mut ids = ids.to_vec();
+    ids.sort_by_key(Value::as_u64);
+    ids.into()
+}
+
+#[test]
+fn directory_shard_replaces_a_lost_voter_and_then_survives_a_restart() {
+    let environment = &Environment::new();
+    let (_server, ada, voters) = start_cluster(environment);
+    kill_satellites(environment, &voters[..1], UNLIMITED_MS);
+    wait_until("the voter is replaced", || {
+        let status = environment.get_status("");
+        let groups = json!([status["unavailable"], status["under_replicated"]]);
+        !groups.to_string().contains("directory_shard")
+    });
+    kill_satellites(environment, &voters[1..2], 1);
+    wait_for_sign_in(&ada);
+}
+
+#[test]
+fn directory_shard_that_has_lost_every_replica_names_its_voters_and_is_recovered() {
+    let environment = &Environment::new();
+    let (_server, ada, voters) = start_cluster(environment);
+    kill_satellites(environment, &voters, UNLIMITED_MS);
+    let shard = find_group(environment, "unavailable", "directory_shard").unwrap();
+    assert_eq!(shard["unreachable"], sort_ids(&voters));
+
+    for id in &voters {
+        fs::remove_dir_all(environment.get_path(&format!("zimra-data/satellites/{id}"))).unwrap();
+    }
+    kill_satellites(environment, &voters, 1);
+    wait_until("the slots are refilled", || environment.get_status("")["unreachable"] == json!([]));
+    let shard = find_group(environment, "unavailable", "directory_shard").unwrap();
+    assert_eq!(shard["unreachable"], sort_ids(&voters));
+    environment.expect_success("recover --directory-shard 0 --accept-data-loss");
+    environment.expect_success("status --wait-healthy");
+    wait_for_sign_in(&ada);
+}
+
+#[test]
+fn status_names_the_lost_voters_of_a_cell_after_the_schedule_has_moved_on() {
+    let environment = &Environment::new();
+    let server = environment.start_cluster("--time-scale 2");
+    User::sign_up_with_retries(&server, "ada");
+    let mut lost = Vec::new();
+    wait_until("the cell has three replicas after a handoff, long before the next", || {
+        let cell = environment.get_lagos_status();
+        lost = list_replica_ids(&cell);
+        cell["lease_number"].as_u64() > Some(1)
+            && cell["next_handoff_ms"].as_u64() > Some(2000)
+            && lost.len() == 3
+    });
+    kill_satellites(environment, &lost, UNLIMITED_MS);
+    let mut cell = Value::Null;
+    wait_until("another satellite is scheduled", || {
+        cell = environment.get_lagos_status();
+        !lost.contains(&cell["scheduled_owner"])
+    });
+    assert_eq!((&cell["state"], &cell["unreachable"]), (&json!("unavailable"), &sort_ids(&lost)));
+}
