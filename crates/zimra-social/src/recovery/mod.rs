@@ -139,16 +139,19 @@ pub(crate) fn complete_earlier_recovery(state: &mut CellState) {
 
 /// The first command of a new cell that may have existed before, and was lost with its directory entry.
 /// It skips one range for each forced recovery of its directory shard, and of the lost cell.
+/// The cell announces that like a recovery, so that the others drop their copies of the lost state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipLostCell(pub u8);
 
-/// Almost every such cell is new, so it does not make all others visit their state.
+/// [`SkipLostCell`] as 0.5.0 logged it, which no other cell hears of. Only replay uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipLostCellV1(u8);
+
 fn skip_lost_cell(state: &mut CellState, range_count: u8, effects: &mut Effects) {
     set_rules(state, SetRules(Rules::V0_5), effects);
     for _ in state.streams.gaps.count_recoveries()..range_count {
         skip_lost_numbers(state);
     }
-    state.announcements.record_notice(RecoveryNotice::from_state(state));
 }
 
 define_requests! {
@@ -158,6 +161,7 @@ define_requests! {
         ReserveVersions -> Option<RangeInclusive<u64>>,
         DeleteRecords -> (),
         RecountPosts -> (),
+        SkipLostCellV1 -> (),
         SkipLostCell -> (),
     }
 }
@@ -182,6 +186,11 @@ pub(crate) fn apply_command(
         Command::DeleteRecords(command) => {
             lost_batches::delete_records(state, command, effects);
             Outcome::DeleteRecords(())
+        }
+        Command::SkipLostCellV1(SkipLostCellV1(range_count)) => {
+            skip_lost_cell(state, range_count, effects);
+            state.announcements.record_notice(RecoveryNotice::from_state(state));
+            Outcome::SkipLostCellV1(())
         }
         Command::SkipLostCell(SkipLostCell(range_count)) => {
             skip_lost_cell(state, range_count, effects);

@@ -187,9 +187,7 @@ fn lost_erasure_of_an_account_of_another_cell_is_repeated() {
     assert_eq!(messages.len(), 2, "the deleted account has not left the group");
 }
 
-/// See journal/lost-cell-reused-its-ids.md.
 #[test]
-#[should_panic(expected = "a lost account counts as a follower")]
 fn follows_end_when_their_cell_is_lost_with_its_entry() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);
