@@ -21,8 +21,8 @@ A model tester then found a regression (state10-1): a learner won the recovery w
 
 ## After a crash
 
-A holder that crashes after syncing entries, and before another voter receives them, records nothing. Its disk equals that of a holder that crashed after acknowledging them, perhaps days
-before. So any rule either reuses an id or takes one from an acknowledged write. The same holds for a learner.
+A holder that crashes after syncing entries, and before another voter receives them, recorded nothing. Its disk equalled that of a holder that crashed after acknowledging them, perhaps days
+before. So any rule either reused an id or took one from an acknowledged write. The same holds for a learner.
 
 **Fixed for accounts, handles and cells,** where a single entry acknowledges nothing to a user:
 
@@ -31,9 +31,15 @@ before. So any rule either reuses an id or takes one from an acknowledged write.
 - An uncommitted claim of a directory shard is provisional. It takes effect after the registration, unless that has found another owner
   (`provisional_claim_takes_effect_unless_the_registration_finds_another_owner`). Its handle gets 503 until then.
 
-**Open for post ids and message numbers.** The two tests that match `that_a_crash_kept` are expected to fail, and `recovery_keeps_the_last_write_of_a_restarted_voter` has the other history.
+**Fixed for post ids and message numbers** by making the two disks differ. A holder records its term, and a holder or learner its commit index, at most about 1.6 s after that changes.
+A replica that restarts then marks what is still uncommitted, by the rule above, and a recovery commits it under new ids. An idle group has nothing to mark, and a surviving voter still vouches for what it has.
 
-| Attempt | Result |
+The records open no batch of their own. They join the next one, or the probe of an idle disk, so they add no sync. A led group writes about 30 bytes more at each catch-up, which is at most every 0.4 s.
+The last acknowledged writes of a holder that crashed within that time, and is the only survivor, get new ids. A log of 0.5.0 has no record of its holder's term, so such a holder's entries stay in place.
+
+The two tests that match `that_a_crash_kept` fail without this. `recovery_keeps_the_ids_of_a_restarted_replica_whose_group_was_idle` has the other history.
+
+| Earlier attempt | Result |
 |---|---|
-| New ids, as for marked entries | Not built. Every recovery from a restarted holder would renumber its last acknowledged write, to guard against a much rarer history. |
+| New ids without a record of the commit index | Not built. Every recovery from a restarted holder would renumber its last acknowledged write, to guard against a much rarer history. |
 | The holder writes a command to its own disk only after another voter has synced it | Built, in about 15 lines of `write_entries`, and not kept. Both expected failures passed, and so did the simulator's tests. But every write then takes two syncs in series, and five tests of the engine failed, among them the limits on a write's latency with a stalled follower and during a handoff. By reading, it also leaves the bug for a crashed learner, and for a holder that crashes during its transfer. |

@@ -36,6 +36,8 @@ struct UnsyncedBatch {
 pub(crate) struct Disk {
     /// The operations of the newest batch, until it is polled.
     operations: Option<Vec<LogOperation>>,
+    /// The first operations of the next batch, which do not open it.
+    postponed_operations: Vec<LogOperation>,
     unsynced: VecDeque<UnsyncedBatch>,
     synced_number: u64,
     completion_count: usize,
@@ -55,7 +57,7 @@ impl Disk {
         self.operations.get_or_insert_with(|| {
             self.unsynced.push_back(UnsyncedBatch { opened_at: now, completions: Vec::new() });
             self.last_opened_at = now;
-            Vec::new()
+            std::mem::take(&mut self.postponed_operations)
         })
     }
 
@@ -65,6 +67,12 @@ impl Disk {
         let size_bytes = payload.len() as u64;
         self.push(now, LogOperation::Append(LogRecord { group, payload }));
         size_bytes
+    }
+
+    /// Appends `record` without a sync of its own. An idle disk's next probe writes it.
+    pub(crate) fn append_lazily(&mut self, group: GroupId, record: &Record) {
+        let operations = self.operations.as_mut().unwrap_or(&mut self.postponed_operations);
+        operations.push(LogOperation::Append(LogRecord { group, payload: record.encode() }));
     }
 
     /// Returns the number of the batch that contains the latest operation.

@@ -152,6 +152,13 @@ pub(crate) enum GroupMessage {
     VoterAnnouncement {
         history: History,
     },
+    /// An orphan's search for a newer copy.
+    HistoryQuery,
+    HistoryReply {
+        history: History,
+        /// Whether the sender has a complete replica that knows a holder.
+        is_live: bool,
+    },
 }
 
 /// The leader's commit state.
@@ -315,7 +322,9 @@ impl GroupMessage {
             Self::VoteResponse { response, .. } => {
                 response.min_term.max(response.history.get_position().term)
             }
-            Self::Conflict { history } => history.get_position().term,
+            Self::Conflict { history } | Self::HistoryReply { history, .. } => {
+                history.get_position().term
+            }
             Self::Stream(StreamMessage { part: Some(StreamPart::Begin(header)), .. }) => {
                 header.position.index.max(header.position.term)
             }

@@ -38,6 +38,10 @@ pub(crate) enum Record {
         history: History,
     },
     MinoritySuffix(MinoritySuffix),
+    /// The replica has been the leader of this term.
+    Lease(Term),
+    /// This entry is committed. The next `Entries` would say so too, but none may follow.
+    Commit(Position),
 }
 
 /// The uncommitted entries that a quorum may have lacked when a replica last lost its leader.
@@ -76,6 +80,8 @@ pub(crate) struct StoredReplica<M> {
     pub(crate) log: Log,
     pub(crate) commit_index: u64,
     pub(crate) minority_suffix: Option<MinoritySuffix>,
+    /// The last term that the replica has led, or 0.
+    pub(crate) led_term: Term,
     pub(crate) checkpoint_bytes: u64,
 }
 
@@ -121,7 +127,11 @@ pub(crate) fn replay<M: StateMachine>(
                 highest_term = highest_term.max(*term);
                 base_index = Some(index);
             }
-            Record::Entries { .. } | Record::CheckpointChunk(_) | Record::MinoritySuffix(_) => {}
+            Record::Entries { .. }
+            | Record::CheckpointChunk(_)
+            | Record::MinoritySuffix(_)
+            | Record::Lease(_)
+            | Record::Commit(_) => {}
         }
     }
 
@@ -164,6 +174,7 @@ fn load_replica<M: StateMachine>(
         log: Log::new(header.position, header.membership),
         commit_index: header.position.index,
         minority_suffix: None,
+        led_term: 0,
         checkpoint_bytes: 0,
     });
     // Chunks after the end belong to a later checkpoint, which is incomplete.
@@ -176,6 +187,10 @@ fn load_replica<M: StateMachine>(
             }
             Record::CheckpointEnd { .. } => has_ended = true,
             Record::MinoritySuffix(suffix) => replica.minority_suffix = Some(suffix),
+            Record::Lease(term) => replica.led_term = term,
+            Record::Commit(position) if replica.log.contains(position) => {
+                replica.commit_index = replica.commit_index.max(position.index);
+            }
             Record::Entries { previous, entries, commit_index }
                 if replica.log.contains(previous) =>
             {

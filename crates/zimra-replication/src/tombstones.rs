@@ -40,6 +40,14 @@ impl History {
         }
     }
 
+    pub(crate) fn list_satellites(&self) -> impl Iterator<Item = SatelliteId> {
+        let satellites = match self {
+            Self::Committed { satellites, .. } => satellites.as_slice(),
+            Self::Unknown | Self::Dissolved => &[],
+        };
+        satellites.iter().copied()
+    }
+
     /// Returns whether a log that ends at `last` can contain everything known to be committed.
     pub(crate) fn is_covered_by(&self, last: Position) -> bool {
         *self != Self::Dissolved && last >= self.get_position()

@@ -201,6 +201,10 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::Conflict { history } => replica.handle_conflict(context, history),
             GroupMessage::RecordTerm { term } => replica.handle_record_term(context, from, term),
             GroupMessage::TermRecorded { term } => replica.handle_term_recorded(from, term),
+            GroupMessage::HistoryQuery => replica.handle_history_query(context, from),
+            GroupMessage::HistoryReply { history, is_live } => {
+                replica.handle_history_reply(context, history, is_live);
+            }
             GroupMessage::UnmarkedPosition(position) => replica.handle_unmarked_position(position),
             GroupMessage::VoterAnnouncement { history } => {
                 replica.handle_voter_announcement(context, &history)
@@ -231,6 +235,9 @@ impl<M: StateMachine> Engine<M> {
                 outcome: StreamOutcome::Refused,
             },
             GroupMessage::LeaseQuery { term } => GroupMessage::LeaseEnded { term },
+            GroupMessage::HistoryQuery => {
+                GroupMessage::HistoryReply { history: tombstone.history, is_live: false }
+            }
             GroupMessage::RecordTerm { term } => {
                 let message = GroupMessage::TermRecorded { term };
                 return self.answer_after_recording(

@@ -119,6 +119,11 @@ impl<M: StateMachine> Engine<M> {
         self.update_replica(group, Replica::dissolve);
     }
 
+    #[cfg(test)]
+    pub(crate) fn expire_orphan(&mut self, group: GroupId) {
+        self.update_replica(group, |replica, _| replica.expire_orphan());
+    }
+
     /// Sets the host of each satellite, by its id. Voters on distinct hosts then stay on distinct
     /// hosts at every step toward a placement that has them so. No such step adds a voter on the
     /// holder's own host, so the placement must first name a leader on another one. Hosts are

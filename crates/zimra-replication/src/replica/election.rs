@@ -62,11 +62,13 @@ pub(super) struct Election {
     votes: Option<Ballot>,
     /// The newest history in any response. Its satellites are asked too, so that a replica that
     /// missed its retirement follows the group until it finds proof of it.
-    newest_history: History,
+    pub(super) newest_history: History,
+    /// Whether this replica has searched for a newer copy as an orphan.
+    pub(super) has_searched_copy: bool,
     /// The other satellites, once a recovery needs their answers.
     pub(super) witnesses: Option<Witnesses>,
     /// When a forced recovery takes effect, unless a replica objects first.
-    force_at: Option<MonotonicTime>,
+    pub(super) force_at: Option<MonotonicTime>,
 }
 
 impl Election {
@@ -79,6 +81,7 @@ impl Election {
             pre_votes: Ballot::default(),
             votes: None,
             newest_history: History::Unknown,
+            has_searched_copy: false,
             witnesses: None,
             force_at: None,
         })
@@ -423,8 +426,11 @@ impl<M: StateMachine> Replica<M> {
         if candidate != self.member.replica || !matches!(self.role, RoleState::Leaderless(_)) {
             return;
         }
-        // The operator may be recovering from this replica because all newer ones are lost.
-        if self.is_on_voter_satellite() && response.kind != VoteKind::Forced {
+        // The operator may be recovering from this replica, or have to, because all newer ones are lost.
+        let is_unneeded = response.replica.is_some()
+            || response.history == History::Dissolved
+            || self.is_initial();
+        if self.is_on_voter_satellite() && response.kind != VoteKind::Forced && is_unneeded {
             self.remove_if_superseded(&response.history);
         }
         if response.kind == VoteKind::Forced {
@@ -576,7 +582,7 @@ impl<M: StateMachine> Replica<M> {
         } else if let RoleState::Leaderless(election) = &mut self.role {
             election.force_at = None;
         }
-        // A learner that has crashed has marked nothing.
+        // A learner that crashed before directory format 6 has marked nothing.
         if is_granted && self.is_on_voter_satellite() {
             let message = GroupMessage::UnmarkedPosition(self.get_last_unmarked());
             context.outbox.send_to_group(from, self.group, message);

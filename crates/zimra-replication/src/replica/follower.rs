@@ -128,6 +128,9 @@ impl<M: StateMachine> Replica<M> {
                 if self.is_following(from) && self.log.contains(commit.position) {
                     let matched_index = commit.position.index;
                     self.follow_commit(context, commit, matched_index);
+                    if !self.is_voter() {
+                        self.write_commit(context);
+                    }
                 }
             }
             Notice::Resign { term } => self.handle_resignation(context, term),

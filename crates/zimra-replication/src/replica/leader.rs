@@ -77,6 +77,7 @@ impl<M: StateMachine> Replica<M> {
     /// is already the last one.
     pub(super) fn acquire_lease(&mut self, context: &mut Context<M>, by_transfer: bool) {
         self.cancel_installation(context);
+        self.write_lease(context);
         let last = self.log.get_last();
         let membership = self.log.get_membership();
         let is_forced = membership.has_single_voter() && self.term > 1;
@@ -113,6 +114,7 @@ impl<M: StateMachine> Replica<M> {
         let (group, term) = (self.group, self.term);
         self.resigned_term = term;
         self.write_entries(context);
+        self.write_commit(context);
         for progress in &leader.followers {
             context.peers.post_notice(progress.satellite, group, Notice::Resign { term });
         }
@@ -399,6 +401,9 @@ impl<M: StateMachine> Replica<M> {
     ) -> bool {
         let RoleState::Leader(leader) = &self.role else { return false };
         let unneeded_index = leader.followers.iter().map(Progress::get_unneeded_index).min();
+        if leader.catch_up == CatchUpState::Due {
+            self.write_commit(context);
+        }
         self.compact_log(context, unneeded_index.unwrap_or(u64::MAX));
 
         let commit = self.describe_commit();

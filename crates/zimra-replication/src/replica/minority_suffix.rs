@@ -8,17 +8,19 @@
 //!   those that it proposed itself, and so did not acknowledge. It commits the others' commands after
 //!   the data loss, with new ids. None of them names another's result, because an entry arrives with
 //!   a commit index at least as high as its proposer's.
-//! - A replica that has crashed does not know, and its last entry may have been acknowledged long
-//!   ago. Its commands stay in place.
+//! - A replica that restarts marks them too, by the same rule. A leader then no longer knows which it
+//!   acknowledged, so they are all committed after the data loss. Leaders and learners write their
+//!   commit index soon after it changes, so this concerns only the writes of their last moments.
 //!
 //! The state machine converts or omits the commands of both kinds.
 
 use bytes::Bytes;
-use zimra_protocol::{RecoveryOrder, StateMachine};
+use smallvec::smallvec;
+use zimra_protocol::{RecoveryOrder, SatelliteId, StateMachine};
 
 use super::{Replica, RoleState};
 use crate::context::Context;
-use crate::log::{Payload, Position};
+use crate::log::{Payload, Position, Term};
 use crate::record::{MinoritySuffix, Record};
 
 impl<M: StateMachine> Replica<M> {
@@ -30,24 +32,42 @@ impl<M: StateMachine> Replica<M> {
             RoleState::Follower { leader } if last.term == self.term => leader.satellite,
             RoleState::Follower { .. } | RoleState::Leaderless(_) => return,
         };
+        let is_own = leader == self.member.satellite;
+        if self.mark_uncommitted_entries(leader, is_own) {
+            self.write_minority_suffix(context);
+        }
+    }
+
+    /// Marks the entries of a replica from disk that has led `led_term`, or may have followed any voter.
+    pub(super) fn mark_suffix_after_crash(&mut self, led_term: Term) {
+        let own_satellite = self.member.satellite;
+        let mut leaders = self.log.get_membership().list_satellites();
+        leaders.retain(|satellite| *satellite != own_satellite);
+        if led_term == self.log.get_last().term {
+            leaders = smallvec![own_satellite];
+        }
+        leaders.into_iter().for_each(|leader| _ = self.mark_uncommitted_entries(leader, false));
+    }
+
+    /// Sets the mark if there is none, and a quorum may lack entries of `leader`. Returns whether it did.
+    fn mark_uncommitted_entries(&mut self, leader: SatelliteId, is_own: bool) -> bool {
+        let last = self.log.get_last();
         let may_be_replaced = [self.commit.index, last.index].into_iter().any(|index| {
             let membership = self.log.get_membership_at(index);
             membership
                 .has_quorum(|voter| ![leader, self.member.satellite].contains(&voter.satellite))
         });
-        let is_own = leader == self.member.satellite;
         // A leader has its earlier entries from their leader, as a voter, unless they are marked.
         let first_index = (self.commit.index + 1..=last.index).find(|&index| {
-            !is_own || self.log.get_position(index).is_some_and(|it| it.term == last.term)
+            leader != self.member.satellite
+                || self.log.get_position(index).is_some_and(|it| it.term == last.term)
         });
-        if may_be_replaced
-            && self.find_minority_suffix().is_none()
-            && let Some(first_index) = first_index
-        {
-            self.minority_suffix =
-                Some(MinoritySuffix { first_index, last_term: last.term, is_own });
-            self.write_minority_suffix(context);
-        }
+        let first_index =
+            first_index.filter(|_| may_be_replaced && self.find_minority_suffix().is_none());
+        let suffix =
+            first_index.map(|it| MinoritySuffix { first_index: it, last_term: last.term, is_own });
+        self.minority_suffix = suffix.or(self.minority_suffix);
+        suffix.is_some()
     }
 
     /// Keeps the mark in the term that this replica has won, whose entries may reach nobody either.

@@ -11,6 +11,7 @@ mod interim_voter;
 mod invariants;
 mod leader;
 mod minority_suffix;
+mod orphans;
 mod placement;
 mod prefetch;
 mod progress;
@@ -164,6 +165,7 @@ impl<M: StateMachine> Replica<M> {
         replica.log = stored.log;
         replica.state = Some(stored.state);
         replica.commit_through(context, stored.commit_index);
+        replica.mark_suffix_after_crash(stored.led_term);
         replica.compact_log(context, 0);
 
         let membership = replica.log.get_membership();
@@ -286,7 +288,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_transfer(context),
             self.advance_election(context),
             self.advance_installation(context),
-            self.remove_if_orphaned(context),
+            self.advance_orphan(context),
             self.query_silent_leader(context),
             self.proposals.front().map(|proposal| proposal.expires_at),
         ];
@@ -295,24 +297,10 @@ impl<M: StateMachine> Replica<M> {
         deadlines.into_iter().flatten().min()
     }
 
-    /// Removes a replica that is no voter and that no leader has claimed for `orphan_timeout`. Its
-    /// tombstone answers vote requests exactly as it would have.
-    fn remove_if_orphaned(&mut self, context: &Context<M>) -> Option<MonotonicTime> {
-        let is_leaderless = matches!(self.role, RoleState::Leaderless(_));
-        if self.state.is_some() && (!is_leaderless || self.is_on_voter_satellite()) {
-            return None;
-        }
-        let deadline = self.contacted_at + context.config.orphan_timeout;
-        if deadline <= context.now {
-            self.removal = Some(self.get_history());
-        }
-        Some(deadline)
-    }
-
-    /// Removes this replica if `history` shows that the group no longer counts on it: its satellite
+    /// Returns whether `history` shows that the group no longer counts on this replica: its satellite
     /// is not among the committed voters, and nothing in its log is a later promotion.
-    fn remove_if_superseded(&mut self, history: &History) {
-        let is_superseded = match history {
+    fn is_superseded_by(&self, history: &History) -> bool {
+        match history {
             History::Unknown => false,
             History::Committed { position, satellites } => {
                 !satellites.contains(&self.member.satellite)
@@ -321,8 +309,11 @@ impl<M: StateMachine> Replica<M> {
                     && !position.conflicts_with(self.get_committed_position())
             }
             History::Dissolved => true,
-        };
-        if is_superseded {
+        }
+    }
+
+    fn remove_if_superseded(&mut self, history: &History) {
+        if self.is_superseded_by(history) {
             self.removal = Some(history.clone());
         }
     }

@@ -21,6 +21,10 @@ const LOG_TO_CHECKPOINT_RATIO: u64 = 3;
 pub(super) struct Storage {
     /// The last entry that was submitted to the disk.
     pub(super) written_index: u64,
+    /// The last commit index that was submitted to the disk.
+    written_commit_index: u64,
+    /// The last term that the replica has led since its start.
+    led_term: Term,
     /// The batch with the replica's latest record.
     pub(super) last_batch_number: u64,
     /// The batch with the replica's latest term.
@@ -88,9 +92,27 @@ impl<M: StateMachine> Replica<M> {
             let entries = self.log.copy_batch_after(previous.index);
             self.storage.written_index += entries.len() as u64;
             let commit_index = self.commit.index;
+            self.storage.written_commit_index = commit_index.min(self.storage.written_index);
             self.write_record(context, &Record::Entries { previous, entries, commit_index });
         }
         self.storage.written_index > first_index
+    }
+
+    /// Writes the commit index, unless a record of entries has it. Without it, a forced recovery
+    /// after a crash would give the last commands new ids: `minority_suffix.rs`.
+    pub(super) fn write_commit(&mut self, context: &mut Context<M>) {
+        if (self.storage.written_commit_index + 1..=self.storage.written_index)
+            .contains(&self.commit.index)
+        {
+            self.storage.written_commit_index = self.commit.index;
+            context.disk.append_lazily(self.group, &Record::Commit(self.commit));
+        }
+    }
+
+    /// Records that this replica leads its term, before the entries of that term.
+    pub(super) fn write_lease(&mut self, context: &mut Context<M>) {
+        self.storage.led_term = self.term;
+        context.disk.append_lazily(self.group, &Record::Lease(self.term));
     }
 
     /// Gives the replica the empty state at `position`, in memory and on disk.
@@ -182,6 +204,9 @@ impl<M: StateMachine> Replica<M> {
             self.storage.written_index = self.commit.index;
             self.write_entries(context);
             self.write_minority_suffix(context);
+            if self.storage.led_term == self.log.get_last().term {
+                self.write_record(context, &Record::Lease(self.storage.led_term));
+            }
         }
         match self.storage.chunks.as_mut().map(Iterator::next) {
             Some(Some(chunk)) => {

@@ -206,12 +206,7 @@ fn lost_majority_that_starts_first_elects_no_holder() {
 
 #[test]
 fn recovery_from_a_retired_replica_is_not_stopped_by_the_tombstone_of_an_arbiter() {
-    let mut cluster = Cluster::start();
-    cluster.crash(2);
-    for voters in [[0, 1, 6], [3, 4, 5]] {
-        cluster.set_placement(build_placement(voters[0], voters, &[]));
-        cluster.run_for(from_ms(5000));
-    }
+    let mut cluster = start_with_missed_retirement();
     [0, 1, 3, 4, 5].into_iter().for_each(|node| cluster.crash(node));
     cluster.restart(2);
     cluster.call_engine(2, |engine, now| engine.force_recovery(now, GROUP));
@@ -237,8 +232,11 @@ fn count_commands_in_place(cluster: &Cluster, node: usize) -> Option<usize> {
 }
 
 /// Cuts the holder and its learner off with a command that the other voters replace. Returns how many
-/// commands a recovery from `survivor` adds with the ids of lost ones.
-fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster, usize)) -> usize {
+/// commands a recovery from `survivor` adds with the ids of lost ones, and how many with new ids.
+fn count_added_commands(
+    survivor: usize,
+    interrupt_survivor: fn(&mut Cluster, usize),
+) -> [usize; 2] {
     let mut cluster = Cluster::start();
     cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
     cluster.wait_for_convergence();
@@ -256,9 +254,15 @@ fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster,
     cluster.cut_links.clear();
     recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
     let in_place_count = count_commands_in_place(&cluster, survivor).unwrap();
+    [in_place_count - committed_count, cluster.count_commands(survivor).unwrap() - in_place_count]
+}
+
+/// Returns the first result of `count_added_commands`, for a `survivor` that has seen its cutoff.
+fn count_replaced_commands(survivor: usize, interrupt_survivor: fn(&mut Cluster, usize)) -> usize {
+    let [replaced_count, renumbered_count] = count_added_commands(survivor, interrupt_survivor);
     // Only the learner cannot rule out an acknowledgement, and commits the command with new ids.
-    assert_eq!(cluster.count_commands(survivor), Some(in_place_count + usize::from(survivor == 3)));
-    in_place_count - committed_count
+    assert_eq!(renumbered_count, usize::from(survivor == 3));
+    replaced_count
 }
 
 #[test]
@@ -402,7 +406,6 @@ fn recovery_keeps_the_last_write_of_a_learner_that_survives_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the last copy is deleted")]
 fn learner_keeps_the_last_copy_until_a_recovery() {
     let mut cluster = Cluster::start();
     cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
@@ -414,15 +417,65 @@ fn learner_keeps_the_last_copy_until_a_recovery() {
     assert_eq!(cluster.count_commands(3), expected_count, "the last copy is deleted");
 }
 
-/// Its disk equals that of the holder in `recovery_keeps_the_last_write_of_a_restarted_voter`.
+/// Returns a group on nodes 3 to 5, whose first voter 2 has missed its retirement and is down.
+fn start_with_missed_retirement() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.crash(2);
+    for voters in [[0, 1, 6], [3, 4, 5]] {
+        cluster.set_placement(build_placement(voters[0], voters, &[]));
+        cluster.run_for(from_ms(5000));
+    }
+    cluster
+}
+
 #[test]
-#[should_panic(expected = "the replaced command is committed")]
+fn retired_voter_keeps_the_last_copy_until_a_newer_one_answers() {
+    let mut cluster = start_with_missed_retirement();
+    (3..6).for_each(|node| cluster.crash(node));
+    cluster.restart(2);
+    cluster.run_for(6 * cluster.config.orphan_timeout);
+    assert!(cluster.count_commands(2).is_some(), "the last copy is deleted");
+    (3..6).for_each(|node| cluster.restart(node));
+    cluster.wait_until(cluster.config.orphan_timeout, |it| it.get_role(2).is_none());
+}
+
+#[test]
+fn learner_is_removed_by_a_holder_that_none_of_its_voters_knows() {
+    let mut cluster = Cluster::start();
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.wait_for_convergence();
+    cluster.isolate(3);
+    cluster.set_placement(build_placement(4, [4, 5, 6], &[]));
+    cluster.run_for(3 * cluster.config.orphan_timeout);
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.cut_links.clear();
+    assert!(cluster.count_commands(3).is_some());
+    cluster.wait_until(2 * cluster.config.orphan_timeout, |it| it.get_role(3).is_none());
+}
+
+#[test]
 fn recovery_reuses_no_id_for_commands_that_a_crash_kept_from_the_other_voters() {
-    assert_eq!(
-        count_replaced_commands(0, Cluster::restart),
-        0,
-        "the replaced command is committed"
-    );
+    for survivor in [0, 3] {
+        let counts = count_added_commands(survivor, Cluster::restart);
+        assert_eq!(counts, [0, 1], "the replaced command is committed");
+    }
+}
+
+/// The holder syncs its commit index within two seconds.
+#[test]
+fn recovery_keeps_the_ids_of_a_restarted_replica_whose_group_was_idle() {
+    for survivor in [0, 1, 2, 3] {
+        let mut cluster = Cluster::start();
+        cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+        cluster.wait_for_convergence();
+        cluster.write(0, 0);
+        cluster.run_for(from_ms(2000));
+        let committed_count = cluster.count_commands(0);
+        (0..4).for_each(|node| cluster.crash(node));
+        cluster.restart(survivor);
+        recover_group(&mut cluster, survivor, [survivor, 4, 5], 0);
+        assert_eq!(count_commands_in_place(&cluster, survivor), committed_count);
+    }
 }
 
 #[test]

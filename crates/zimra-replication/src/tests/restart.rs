@@ -184,6 +184,7 @@ fn tombstone_of_a_voter_that_never_saw_its_promotion_supports_a_recovery() {
         cluster.set_placement(build_placement(leader, [0, 1, 3], &[]));
         cluster.run_for(cluster.config.orphan_timeout);
     }
+    cluster.call_engine(3, |engine, _| engine.expire_orphan(GROUP));
     assert_eq!(cluster.get_role(3), None);
     cluster.restart_with_old_disk(1, 0);
     cluster.heal_and_check().unwrap();
@@ -362,8 +363,8 @@ fn orphaned_new_voters_accept_the_checkpoint_of_a_winner_with_an_older_commit_in
     cluster.set_placement(build_placement(0, [0, 3, 4], &[]));
     cluster.run_for(from_ms(500));
     (0..3).for_each(|node| cluster.crash(node));
-    cluster
-        .wait_until(from_ms(20_000), |cluster| (3..5).all(|node| cluster.get_role(node).is_none()));
+    cluster.run_for(cluster.config.orphan_timeout);
+    (3..5).for_each(|node| cluster.call_engine(node, |engine, _| engine.expire_orphan(GROUP)));
     cluster.heal_and_check().unwrap();
 }
 

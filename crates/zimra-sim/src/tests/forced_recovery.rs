@@ -100,7 +100,6 @@ fn lost_account_id_names_nobody_after_a_recovery_from_a_crashed_holder() {
 }
 
 #[test]
-#[should_panic(expected = "the id names another post")]
 fn lost_id_names_no_post_that_a_crash_kept_from_the_other_voters() {
     assert!(read_after_recovery(&[Condition::Stopped])[1].is_err(), "the id names another post");
 }
