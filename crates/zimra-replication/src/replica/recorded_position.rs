@@ -10,13 +10,15 @@ use zimra_protocol::{GroupId, StateMachine};
 
 use super::ballot::ElectionResult;
 use super::{Replica, RoleState};
-use crate::Event;
 use crate::context::Context;
 use crate::log::Position;
+use crate::{Defect, Event};
 
 impl<M: StateMachine> Replica<M> {
     fn is_position_recorded(&self, context: &Context<M>) -> bool {
-        context.records_cell_positions && matches!(self.group, GroupId::Cell { .. })
+        context.records_cell_positions
+            && !Defect::RecoverWithoutWitnesses.is_enabled()
+            && matches!(self.group, GroupId::Cell { .. })
     }
 
     /// Asks the engine's owner for the recorded position if the pre-votes permit a recovery.
