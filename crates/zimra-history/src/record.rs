@@ -127,7 +127,7 @@ pub enum Call {
     /// A read of which only the returned posts, if any, are checked.
     OtherRead,
     /// Opens the device's event stream, which must deliver every message sent after the
-    /// operation's `end`. Resuming a stream from its last cursor is not recorded.
+    /// operation's `end`. A resumed stream continues the same subscription.
     Subscribe,
     /// Receives one event. The operation's `start` and `end` are its arrival.
     ReceiveEvent,
@@ -138,6 +138,8 @@ pub enum Call {
     /// Declares that no cell has an undelivered change left. So an overdue post or message that the
     /// device's later feed loads or conversation lists lack is lost, not late.
     StartSettledReads,
+    /// Opens the device's event stream again, from its last cursor, after it was offline or failed.
+    ResumeStream,
 }
 
 impl Call {

@@ -21,7 +21,7 @@ use crate::samples::{Sample, SampleKind};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than the promised lag, so that the history shows a late post.
 const POLL_TIMEOUT: Duration = Duration::from_secs(20);
-pub(super) const WHOLE_FEED: PostRequest =
+const WHOLE_FEED: PostRequest =
     PostRequest::GetFeed { position: SyncPosition::Newest, limit: MAX_PAGE_ITEMS };
 
 /// One scheduled post.

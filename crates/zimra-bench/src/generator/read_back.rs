@@ -119,18 +119,32 @@ async fn read_streams(device: Device, streams: BTreeMap<StreamKey, Vec<u64>>) {
     }
 }
 
-/// Reads the messages numbered `sequences`, which ascend, in as few pages as possible.
-async fn read_messages(device: &Device, conversation: ConversationKey, mut sequences: &[u64]) {
+async fn read_messages(device: &Device, conversation: ConversationKey, sequences: &[u64]) {
     let conversation_id = device.get_generator().cipher.encrypt_conversation(conversation);
+    let read_page = async |range, limit| {
+        let request = ConversationRequest::ListMessages { conversation_id, range, limit };
+        match read_until_answered(device, request.into()).await? {
+            Response::Messages { items, .. } => Some(items.last()?.sequence),
+            _ => None,
+        }
+    };
+    read_sequences(sequences, read_page).await;
+}
+
+/// Covers `sequences`, which ascend, with as few pages as possible. `read_page` returns the last
+/// sequence number of a page, which may end before its limit.
+async fn read_sequences(
+    mut sequences: &[u64],
+    read_page: impl AsyncFn(MessageRange, u32) -> Option<u64>,
+) {
     while let [first, ..] = *sequences {
         let count = sequences.partition_point(|it| it - first < u64::from(MAX_PAGE_ITEMS));
         let range = MessageRange::After(first.saturating_sub(1));
         let limit = (sequences[count - 1] - first + 1) as u32;
-        let request = ConversationRequest::ListMessages { conversation_id, range, limit };
-        if read_until_answered(device, request.into()).await.is_none() {
+        let Some(last) = read_page(range, limit).await.filter(|last| *last >= first) else {
             return;
-        }
-        sequences = &sequences[count..];
+        };
+        sequences = &sequences[sequences.partition_point(|it| *it <= last)..];
     }
 }
 
@@ -156,6 +170,8 @@ async fn read_posts(device: &Device, first_sequence: u64) {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use zimra_protocol::ErrorCode;
 
     use super::*;
@@ -170,5 +186,24 @@ mod tests {
         assert_eq!(retry_while_progressing(&answered_at, read).await, Some(1));
         answered_at.set(clock::get_time() - STALL_TIMEOUT);
         assert_eq!(retry_while_progressing(&answered_at, read).await, None);
+    }
+
+    /// After a timeout on a slow link, the client lowers the `limit` of all pages of a session.
+    #[tokio::test]
+    async fn short_pages_cover_every_sequence_number() {
+        let sequences = [3, 4, 5, 9, 10, 300, 301, 320];
+        for (max_item_count, expected_page_count) in [(1, 8), (2, 5), (MAX_PAGE_ITEMS, 2)] {
+            let pages = RefCell::new(Vec::new());
+            let read_page = async |range, limit: u32| {
+                let MessageRange::After(previous) = range else { panic!("unexpected {range:?}") };
+                let last = previous + u64::from(limit.min(max_item_count));
+                pages.borrow_mut().push(previous + 1..=last);
+                Some(last)
+            };
+            read_sequences(&sequences, read_page).await;
+            let pages = pages.into_inner();
+            assert!(sequences.iter().all(|it| pages.iter().any(|page| page.contains(it))));
+            assert_eq!(pages.len(), expected_page_count);
+        }
     }
 }

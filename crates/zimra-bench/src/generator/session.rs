@@ -204,11 +204,12 @@ impl Session {
         let mut label = Label::new(SampleKind::FirstLoad, start);
         loop {
             if let Some(cursor) = self.list_conversations(label).await {
-                if self.event_cursor.get().is_none() {
+                let is_resumed = self.event_cursor.get().is_some();
+                if !is_resumed {
                     self.event_cursor.set(Some(cursor));
                     self.device.record_instant(Call::Subscribe, Reply::Done);
                 }
-                let error = self.read_event_stream().await.err().map(|error| error.code);
+                let error = self.read_event_stream(is_resumed).await.err().map(|error| error.code);
                 let sample = self.device.create_sample(label.to_follow_up(), clock::get_time());
                 self.device.get_generator().write_sample(&Sample { error, ..sample });
             }
@@ -217,10 +218,13 @@ impl Session {
         }
     }
 
-    async fn read_event_stream(&self) -> Result<(), zimra_protocol::Error> {
+    async fn read_event_stream(&self, is_resumed: bool) -> Result<(), zimra_protocol::Error> {
         let Device { terminal, token, .. } = &self.device;
         let session = terminal.get_client().create_session(*token);
         let mut events = session.subscribe(self.event_cursor.get()).await?;
+        if is_resumed {
+            self.device.record_instant(Call::ResumeStream, Reply::Done);
+        }
         self.subscribed_since.set(self.subscribed_since.get().or(Some(clock::get_time())));
         while let Some(event) = events.next().await.transpose()? {
             self.event_cursor.set(Some(event.cursor));

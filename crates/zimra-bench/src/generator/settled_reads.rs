@@ -2,7 +2,7 @@
 //!
 //! The coordinator waits until no cell has a delivery left. Each account that had a session then
 //! reads its feed from its first load on, and its conversation list. Each follower of a celebrity
-//! reads its whole feed.
+//! reads its whole feed. Any page may end before its limit, so each read follows the cursors.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,11 +12,11 @@ use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use zimra_admin::{AdminClient, ClusterStatus};
 use zimra_history::{Call, CheckOptions, Reply};
-use zimra_protocol::api::{ConversationRequest, PostRequest, SyncPosition};
-use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::api::{ConversationRequest, PostRequest, Response, SyncPosition};
+use zimra_protocol::limits::{MAX_FEED_ENTRIES, MAX_PAGE_ITEMS};
 use zimra_protocol::{AccountKey, Cursor, Timestamp};
 
-use super::celebrities::{WHOLE_FEED, create_follower_device};
+use super::celebrities::create_follower_device;
 use super::device::Device;
 use super::read_back::{CONCURRENT_READERS_PER_GENERATOR, STALL_TIMEOUT, read_until_answered};
 use super::session::COOLDOWN_DURATION;
@@ -75,14 +75,42 @@ async fn read_account(device: Device, feed_cursor: Option<Cursor>, is_settled: b
     if is_settled {
         device.record_instant(Call::StartSettledReads, Reply::Done);
     }
-    let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
-    let list = ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
-    read_until_answered(&device, list.into()).await;
-    let position = feed_cursor.map_or(position, SyncPosition::Since);
+    read_conversation_list(&device).await;
+    let position = feed_cursor.map_or(SyncPosition::Newest, SyncPosition::Since);
     // The cursor has expired if the feed has dropped an entry that arrived after it.
-    if read_until_answered(&device, PostRequest::GetFeed { position, limit }.into()).await.is_none()
-    {
-        read_until_answered(&device, WHOLE_FEED.into()).await;
+    if read_feed(&device, position).await.is_none() {
+        read_feed(&device, SyncPosition::Newest).await;
+    }
+}
+
+async fn read_conversation_list(device: &Device) {
+    let (mut position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
+    loop {
+        let list =
+            ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
+        let response = read_until_answered(device, list.into()).await;
+        let Some(Response::Conversations(page)) = response else { return };
+        let Some(cursor) = page.next_cursor else { return };
+        position = SyncPosition::Before(cursor);
+    }
+}
+
+/// Reads pages from `position` to the end of the feed's entries. Returns `None` if one fails.
+async fn read_feed(device: &Device, mut position: SyncPosition) -> Option<()> {
+    let mut post_count = 0;
+    loop {
+        let request = PostRequest::GetFeed { position, limit: MAX_PAGE_ITEMS };
+        let Response::Feed(page) = read_until_answered(device, request.into()).await? else {
+            return None;
+        };
+        if page.has_more {
+            post_count += page.items.decode().ok()?.len();
+        }
+        position = match (position, page.next_cursor) {
+            _ if !page.has_more || post_count >= MAX_FEED_ENTRIES => return Some(()),
+            (SyncPosition::Since(_), _) => SyncPosition::Since(page.since_cursor),
+            (_, next_cursor) => SyncPosition::Before(next_cursor?),
+        };
     }
 }
 
@@ -93,7 +121,7 @@ async fn read_follower_feeds(terminal: Rc<Terminal>, is_settled: bool) {
         if is_settled {
             device.record_instant(Call::StartSettledReads, Reply::Done);
         }
-        if read_until_answered(&device, WHOLE_FEED.into()).await.is_none() {
+        if read_feed(&device, SyncPosition::Newest).await.is_none() {
             // The checker judges only the feeds that were loaded.
             terminal.generator.abort_run(anyhow!("the final read of a follower's feed failed"));
         }

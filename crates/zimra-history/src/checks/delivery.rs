@@ -24,6 +24,7 @@ pub struct Delivery {
 
 struct Subscription<'a> {
     opening: &'a Operation,
+    last_resumption: Option<&'a Operation>,
     /// The last delivered sequence number of each conversation, and its event.
     last_events: FxHashMap<ConversationKey, (u64, &'a Operation)>,
 }
@@ -50,8 +51,14 @@ pub(super) fn check_delivery(
         match (operation.call, &operation.reply) {
             (Call::Subscribe, Reply::Done) => {
                 let last_events = FxHashMap::default();
-                let subscription = Subscription { opening: operation, last_events };
+                let subscription =
+                    Subscription { opening: operation, last_resumption: None, last_events };
                 subscriptions.insert(operation.device, subscription);
+            }
+            (Call::ResumeStream, _) => {
+                if let Some(subscription) = subscriptions.get_mut(&operation.device) {
+                    subscription.last_resumption = Some(operation);
+                }
             }
             (_, &Reply::MessageEvent { conversation, entry }) => {
                 if let Some(subscription) = subscriptions.get_mut(&operation.device) {
@@ -143,7 +150,7 @@ impl DeliveryCheck<'_> {
         violations: &mut Violations,
     ) {
         let (key, timing) = (StreamKey::Conversation(conversation), self.history.global_timing);
-        let Subscription { opening, last_events } = subscription;
+        let Subscription { opening, last_resumption, last_events } = subscription;
         let last_sequence = last_events.get(&conversation).map_or(0, |(sequence, _)| *sequence);
         let mut undelivered = self.streams.get(key).list_acknowledged_after(last_sequence);
         if let Some((sequence, _, acknowledged_at)) =
@@ -152,8 +159,15 @@ impl DeliveryCheck<'_> {
             && self.relations.has_full_view(closing.account, key)
         {
             let wait = closing.start - acknowledged_at;
-            let description = format_args!("{key} had not delivered #{sequence} after {wait:?}");
-            violations.push(ViolationKind::LateDelivery, &[opening, closing], description);
+            let resumption = last_resumption.filter(|it| it.end > acknowledged_at);
+            let open_time = resumption.map_or(wait, |it| closing.start - it.end);
+            let description = format_args!(
+                "{key} had not delivered #{sequence} after {wait:?}, with its stream open for the \
+                 last {open_time:?}"
+            );
+            let operations = [Some(*opening), resumption, Some(closing)];
+            let operations = Vec::from_iter(operations.into_iter().flatten());
+            violations.push(ViolationKind::LateDelivery, &operations, description);
         }
     }
 }

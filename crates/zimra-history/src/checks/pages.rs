@@ -158,7 +158,18 @@ pub(super) fn check_read_back(
             && relations.has_full_view(history.account, stream)
         {
             let description = format_args!("no final read returned #{sequence} of {stream}");
-            findings.violations.push(ViolationKind::UnverifiedWrite, &[write], description);
+            let mut reads = operations[start_index..].iter().rev();
+            let last_read = reads.find(|read| find_listed_stream(read.call) == Some(stream));
+            let operations = Vec::from_iter([write].into_iter().chain(last_read));
+            findings.violations.push(ViolationKind::UnverifiedWrite, &operations, description);
         }
+    }
+}
+
+fn find_listed_stream(call: Call) -> Option<StreamKey> {
+    match call {
+        Call::ListMessages { conversation, .. } => Some(StreamKey::Conversation(conversation)),
+        Call::ListPosts { author, .. } => Some(StreamKey::Posts(author)),
+        _ => None,
     }
 }

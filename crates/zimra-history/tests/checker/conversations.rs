@@ -120,6 +120,17 @@ fn write_missing_from_the_final_reads_is_unverified() {
 }
 
 #[test]
+fn unverified_write_is_reported_with_the_last_read_of_its_stream() {
+    let mut history = create_history();
+    history.push(ALICE, Call::StartReadBack, Reply::Done);
+    let read = Call::ListMessages { conversation: CONVERSATION, range: MessageRange::After(0) };
+    history.push(ALICE, read, Reply::Failed(ErrorCode::Internal));
+    history.assert_violations(&[UnverifiedWrite]);
+    let report = history.run_checker().violations.to_string();
+    assert!(report.contains("ListMessages(After(0)) -> internal"), "{report}");
+}
+
+#[test]
 fn text_that_no_client_sent_is_wrong() {
     for texts in [&[11, 99][..], &[11, 12, 99]] {
         let mut history = create_history();

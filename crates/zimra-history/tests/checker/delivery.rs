@@ -58,6 +58,18 @@ fn undelivered_message_is_late_after_the_lag_limit() {
 }
 
 #[test]
+fn late_message_is_reported_without_the_time_offline() {
+    let mut history = create_history(&[2, 3]);
+    history.advance_ms(120_000);
+    history.push(BOB, Call::ResumeStream, Reply::Done);
+    history.advance_ms(14_990);
+    history.push(BOB, Call::Unsubscribe, Reply::Done);
+    history.assert_violations(&[LateDelivery]);
+    let report = history.run_checker().violations.to_string();
+    assert!(report.contains("after 135.06s, with its stream open for the last 15s"), "{report}");
+}
+
+#[test]
 fn settled_list_tells_a_late_message_from_a_lost_one() {
     for (last_sequence, expected) in [(4, LateDelivery), (3, LostDelivery)] {
         let mut history = create_history(&[2, 3]);
