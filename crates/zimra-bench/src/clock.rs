@@ -21,9 +21,13 @@ pub(crate) fn get_time() -> Timestamp {
     time + instant.elapsed()
 }
 
+pub(crate) fn to_instant(time: Timestamp) -> Instant {
+    let (instant, origin) = *ORIGIN;
+    instant + (time - origin)
+}
+
 pub(crate) fn sleep_until(deadline: Timestamp) -> Sleep {
-    let (instant, time) = *ORIGIN;
-    time::sleep_until(instant + (deadline - time))
+    time::sleep_until(to_instant(deadline))
 }
 
 /// Returns the user and system time of this process.

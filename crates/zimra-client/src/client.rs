@@ -15,7 +15,7 @@ use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use zimra_protocol::{Cursor, Error, ErrorCode, IdempotencyKey, Token, codec};
 
 use crate::command_queue::CommandQueue;
-use crate::dispatcher::{Command, Reply};
+use crate::dispatcher::{Command, Reply, ReplySender};
 use crate::driver::Driver;
 use crate::event_buffer::create_buffer;
 use crate::response::FromResponse;
@@ -23,11 +23,11 @@ use crate::status::SharedStatus;
 use crate::{Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, generate_key};
 
 /// The requests and opening streams that one client holds. It refuses further ones.
-const MAX_PENDING_REQUESTS: usize = 16_384;
+pub(crate) const MAX_PENDING_REQUESTS: usize = 16_384;
 /// The bytes of pending requests over `MAX_UNCOUNTED_BYTES`. Further ones wait. With the smaller ones,
 /// that stays within the queue of a connection, whose overflow would interrupt every session.
 const MAX_PENDING_BYTES: usize = 16 * 1024 * 1024;
-const MAX_UNCOUNTED_BYTES: usize = MAX_PENDING_BYTES / MAX_PENDING_REQUESTS;
+pub(crate) const MAX_UNCOUNTED_BYTES: usize = MAX_PENDING_BYTES / MAX_PENDING_REQUESTS;
 /// The most that a frame adds to its request: a tag, and the varints `id` and `elapsed_ms`.
 const MAX_FRAME_OVERHEAD_BYTES: usize = 1 + 10 + 3;
 
@@ -70,6 +70,17 @@ impl Client {
     /// Fails with [`ErrorCode::OutsideCoverage`] if the constellation does not cover `location`, and
     /// with [`ErrorCode::InvalidRequest`] if a coordinate is out of range or not a number.
     pub fn new(cluster: &Cluster, location: Location) -> Result<Self, Error> {
+        let (client, driver) = Self::create_with_driver(cluster, location)?;
+        tokio::spawn(driver.run());
+        Ok(client)
+    }
+
+    /// Like [`Self::new`], but the caller runs the driver. It is no stable interface.
+    #[doc(hidden)]
+    pub fn create_with_driver<R: ReplySender>(
+        cluster: &Cluster,
+        location: Location,
+    ) -> Result<(Self, Driver<R>), Error> {
         Location::new(location.latitude, location.longitude)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let schedule = cluster.get_schedule();
@@ -90,10 +101,8 @@ impl Client {
             next_stream_key: AtomicU64::new(0),
             status: SharedStatus::default(),
         });
-        tokio::spawn(
-            Driver::new(cluster, location, Arc::downgrade(&shared), shared.status.clone()).run(),
-        );
-        Ok(Self { shared, timeout: None })
+        let driver = Driver::new(cluster, location, Arc::downgrade(&shared), shared.status.clone());
+        Ok((Self { shared, timeout: None }, driver))
     }
 
     /// Sets the time after which the requests of this handle, and of sessions created from it, fail.
@@ -280,11 +289,13 @@ impl Client {
     }
 
     fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Error> {
-        self.shared.request_permits.try_acquire().map_err(|_| {
-            let detail = format!("the client already has {MAX_PENDING_REQUESTS} pending requests");
-            Error::new(ErrorCode::Overloaded, detail)
-        })
+        self.shared.request_permits.try_acquire().map_err(|_| create_capacity_error())
     }
+}
+
+pub(crate) fn create_capacity_error() -> Error {
+    let detail = format!("the client already has {MAX_PENDING_REQUESTS} pending requests");
+    Error::new(ErrorCode::Overloaded, detail)
 }
 
 pub(crate) fn create_shutdown_error() -> Error {
@@ -292,7 +303,7 @@ pub(crate) fn create_shutdown_error() -> Error {
 }
 
 /// A satellite closes the connection on an oversized frame, which would affect every session.
-fn check_size(request: &Request) -> Result<usize, Error> {
+pub(crate) fn check_size(request: &Request) -> Result<usize, Error> {
     let size_bytes = codec::measure_size(request) + MAX_FRAME_OVERHEAD_BYTES;
     if size_bytes <= MAX_REQUEST_BYTES {
         return Ok(size_bytes);

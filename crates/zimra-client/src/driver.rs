@@ -1,34 +1,63 @@
-//! [`Driver`]: the task that connects a client's [`Dispatcher`] to sockets and the clock.
+//! [`Driver`]: connects a client's [`Dispatcher`] to sockets and the clock.
 //!
-//! The task has one timer, for the dispatcher and the emulated links, which is moved only to an
+//! It runs as a task, or in the turns that the benchmark's reactor gives it.
+//!
+//! It has one timer, for the dispatcher and the emulated links, which is moved only to an
 //! earlier time. So without emulation, a request that is answered promptly costs no timer operation.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Weak;
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
-use tokio::time::{self, Instant, Sleep};
+use tokio::sync::oneshot;
+use tokio::time::{self, Instant};
 use zimra_orbit::Location;
+use zimra_protocol::api::Request;
 use zimra_protocol::prefetch::{prefetch_range, prefetch_whole_value};
 use zimra_protocol::{MonotonicTime, Now};
 
-use crate::Cluster;
-use crate::client::Shared;
-use crate::dispatcher::Dispatcher;
+use crate::client::{
+    MAX_PENDING_REQUESTS, MAX_UNCOUNTED_BYTES, Shared, check_size, create_capacity_error,
+};
+use crate::dispatcher::{Dispatcher, Reply, ReplySender};
 use crate::sockets::{SocketEvent, Sockets};
 use crate::status::SharedStatus;
+use crate::{Cluster, RetryTrace};
 
-pub(crate) struct Driver {
-    dispatcher: Dispatcher<Sockets>,
+/// One client's dispatcher and sockets. `R` receives the result of a request.
+pub struct Driver<R: ReplySender> {
+    dispatcher: Dispatcher<Sockets, R>,
     handles: Weak<Shared>,
     status: SharedStatus,
     /// The dispatcher's monotonic time 0.
     origin: Instant,
 }
 
-impl Driver {
+impl Driver<oneshot::Sender<Reply>> {
+    /// Runs until every handle is dropped.
+    pub(crate) async fn run(mut self) {
+        let mut timer = pin!(time::sleep_until(self.origin));
+        poll_fn(|context| {
+            self.prefetch_state();
+            let has_timer_expired = timer.is_elapsed();
+            let Some(timeout) = self.run_turn(has_timer_expired, context) else {
+                return Poll::Ready(());
+            };
+            if has_timer_expired || timeout < timer.deadline() {
+                timer.as_mut().reset(timeout);
+            }
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+impl<R: ReplySender> Driver<R> {
     pub(crate) fn new(
         cluster: &Cluster,
         location: Location,
@@ -42,20 +71,22 @@ impl Driver {
         Self { dispatcher, handles, status, origin: Instant::now() }
     }
 
-    /// Runs until every handle is dropped.
-    pub(crate) async fn run(mut self) {
-        let mut timer = pin!(time::sleep_until(self.origin));
-        poll_fn(|context| self.poll_turn(timer.as_mut(), context)).await;
+    /// Starts loading the state of the next turn. Among thousands of clients, each turn finds it out
+    /// of the processor's cache.
+    pub fn prefetch_state(&self) {
+        prefetch_whole_value(self);
+        prefetch_range(self.handles.as_ptr().cast(), size_of::<Shared>());
     }
 
-    fn poll_turn(&mut self, mut timer: Pin<&mut Sleep>, context: &mut Context<'_>) -> Poll<()> {
-        // Among thousands of clients, each turn finds its state out of the processor's cache.
-        prefetch_range(self.handles.as_ptr().cast(), size_of::<Shared>());
-        prefetch_whole_value(self);
-        let Some(handles) = self.handles.upgrade() else { return Poll::Ready(()) };
-        let (has_timer_expired, now) = (timer.is_elapsed(), Instant::now());
-        let monotonic = MonotonicTime(0) + (now - self.origin);
-        self.dispatcher.set_time(Now { monotonic, wall: SystemTime::now().into() });
+    /// Handles the sockets and the handles' commands. Returns when the timer must next expire, or
+    /// `None` once every handle is dropped. The timer must round up to a millisecond, as Tokio's does.
+    pub fn run_turn(
+        &mut self,
+        has_timer_expired: bool,
+        context: &mut Context<'_>,
+    ) -> Option<Instant> {
+        let handles = self.handles.upgrade()?;
+        let now = self.start_turn();
         if has_timer_expired {
             self.dispatcher.get_network().handle_timeout(now);
         }
@@ -63,17 +94,48 @@ impl Driver {
         for command in handles.commands.take_commands(context.waker()) {
             self.dispatcher.handle_command(command);
         }
+        Some(self.finish_turn(context))
+    }
+
+    /// Returns whether `request` may go to [`Self::submit_request`]. A large one needs a handle, which
+    /// waits until the connection's queue has room.
+    pub fn is_small_request(request: &Request) -> bool {
+        check_size(request).is_ok_and(|size_bytes| size_bytes <= MAX_UNCOUNTED_BYTES)
+    }
+
+    /// Starts a small `request` in a turn of its own, and returns when the timer must next expire. A
+    /// write must have its idempotency key.
+    pub fn submit_request(
+        &mut self,
+        request: Request,
+        timeout: Duration,
+        reply: R,
+        context: &mut Context<'_>,
+    ) -> Instant {
+        self.start_turn();
+        if self.dispatcher.count_pending_requests() < MAX_PENDING_REQUESTS {
+            self.dispatcher.submit_request(request, timeout, reply);
+        } else {
+            reply.send_reply((Err(create_capacity_error()), RetryTrace::default()));
+        }
+        self.finish_turn(context)
+    }
+
+    fn start_turn(&mut self) -> Instant {
+        let now = Instant::now();
+        let monotonic = MonotonicTime(0) + (now - self.origin);
+        self.dispatcher.set_time(Now { monotonic, wall: SystemTime::now().into() });
+        now
+    }
+
+    fn finish_turn(&mut self, context: &mut Context<'_>) -> Instant {
         let timeout = self.origin + Duration::from_micros(self.dispatcher.advance().0);
         let sockets = self.dispatcher.get_network();
         sockets.write_frames(context);
-        let timeout = sockets.get_timeout().map_or(timeout, |arrival| arrival.min(timeout));
-        if has_timer_expired || timeout < timer.deadline() {
-            timer.as_mut().reset(timeout);
-        }
-        if timer.poll(context).is_ready() || sockets.needs_poll() {
+        if sockets.needs_poll() {
             context.waker().wake_by_ref();
         }
-        Poll::Pending
+        sockets.get_timeout().map_or(timeout, |arrival| arrival.min(timeout))
     }
 
     /// Tokio's cooperative budget bounds the loop.
@@ -98,7 +160,7 @@ impl Driver {
 }
 
 /// Fails the requests of handles that outlive the runtime.
-impl Drop for Driver {
+impl<R: ReplySender> Drop for Driver<R> {
     fn drop(&mut self) {
         if let Some(handles) = self.handles.upgrade() {
             handles.commands.close();

@@ -35,10 +35,11 @@ pub use zimra_protocol::{
     api,
 };
 
-/// The client's logic without sockets or a clock, for the simulator. It is no stable interface.
+/// The client's logic without a task, for the simulator and the benchmark. It is no stable interface.
 #[doc(hidden)]
 pub mod sans_io {
-    pub use crate::dispatcher::{Command, Dispatcher, Network, Reply};
+    pub use crate::dispatcher::{Command, Dispatcher, Network, Reply, ReplySender};
+    pub use crate::driver::Driver;
     pub use crate::event_buffer::create_buffer;
     pub use crate::status::SharedStatus;
 }

@@ -2,10 +2,11 @@
 
 use std::rc::Rc;
 
-use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use smallvec::{SmallVec, smallvec};
+use zimra_client::sans_io::Reply;
 use zimra_history::Relation;
 use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PostRequest, Response, SyncPosition,
@@ -13,8 +14,10 @@ use zimra_protocol::api::{
 use zimra_protocol::limits::{DEFAULT_MESSAGE_PAGE_ITEMS, DEFAULT_PAGE_ITEMS};
 use zimra_protocol::{ConversationKey, Cursor, ErrorCode, Timestamp};
 
-use super::device::Label;
+use super::Generator;
+use super::device::{Label, StartedRequest};
 use super::session::{Membership, Session};
+use super::writes::WriteSteps;
 use crate::random::generate_text;
 use crate::samples::SampleKind;
 use crate::scenario::{Load, OperationKind, Quantity};
@@ -87,31 +90,81 @@ impl ActionRates {
     }
 }
 
+/// An action that waits for its only request.
+pub(super) struct StartedAction {
+    pub(super) session: Rc<Session>,
+    request: StartedRequest,
+}
+
+impl StartedAction {
+    pub(super) fn finish_action(self, reply: Reply) {
+        let (Self { session, request }, result) = (self, &reply.0);
+        let kind = request.label.map(|label| label.kind);
+        session.device.record_reply(request, &reply);
+        session.feed_cursor.set(match result {
+            Ok(Response::Feed(page)) => Some(page.since_cursor),
+            Err(error)
+                if error.code == ErrorCode::CursorExpired
+                    && kind == Some(SampleKind::FeedRefresh) =>
+            {
+                None
+            }
+            _ => return,
+        });
+        if kind == Some(SampleKind::FirstLoad) {
+            let mut readers = session.device.get_generator().readers.borrow_mut();
+            readers.add_reader(&session.device, session.feed_cursor.get());
+        }
+    }
+}
+
 /// The device records every result, so an action that fails or has no target just returns `None`.
 impl Session {
-    pub(super) async fn perform_action(
-        self: Rc<Self>,
-        action: Action,
-        time: Timestamp,
-        mut random: SmallRng,
-    ) -> Option<()> {
-        let random = &mut random;
-        match action {
-            Action::LoadFirstFeedPage => self.load_feed(SampleKind::FirstLoad, None, time).await,
-            Action::RefreshFeed if self.feed_cursor.get().is_some() => {
-                self.load_feed(SampleKind::FeedRefresh, self.feed_cursor.get(), time).await
+    pub(super) fn start_action(self: &Rc<Self>, action: Action, time: Timestamp) -> Option<()> {
+        let mut random = SmallRng::from_rng(&mut *self.random.borrow_mut());
+        let Generator { plan, tasks, .. } = self.device.get_generator();
+        let create_feed_load = |kind, position| {
+            let request = PostRequest::GetFeed { position, limit: DEFAULT_PAGE_ITEMS };
+            (Label::new(kind, time), Operation::Post(request))
+        };
+        let (label, operation) = match (action, self.feed_cursor.get()) {
+            (Action::LoadFirstFeedPage, _) => {
+                create_feed_load(SampleKind::FirstLoad, SyncPosition::Newest)
             }
-            Action::LoadFeedPage | Action::RefreshFeed => {
-                self.load_feed(SampleKind::FeedPage, None, time).await
+            (Action::RefreshFeed, Some(cursor)) => {
+                create_feed_load(SampleKind::FeedRefresh, SyncPosition::Since(cursor))
             }
-            Action::SendMessage | Action::SendBulkMessage => {
-                self.send_message(action, time, random).await
+            (Action::LoadFeedPage | Action::RefreshFeed, _) => {
+                create_feed_load(SampleKind::FeedPage, SyncPosition::Newest)
             }
-            Action::PublishPost => self.device.publish_post(None, time, random).await,
-            Action::ReadHistory => self.read_history(time, random).await,
-            Action::ReadConversation => self.read_conversation(time, random).await,
-            Action::ChangeRelation(relation) => self.change_relation(relation, time, random).await,
+            (Action::SendMessage | Action::SendBulkMessage, _) => {
+                self.create_send(action, time, &mut random)?
+            }
+            (Action::PublishPost, _) => {
+                (Label::new(SampleKind::Post, time), self.device.create_post(None, &mut random))
+            }
+            (Action::ReadHistory, _) => self.create_history_read(time, &mut random)?,
+            (Action::ChangeRelation(relation), _) => {
+                self.create_relation_change(relation, time, &mut random)?
+            }
+            (Action::ReadConversation, _) => {
+                let key = self.sample_membership(&mut random)?.key;
+                tasks.spawn_local(self.clone().read_conversation(key, time));
+                return Some(());
+            }
+        };
+        if operation.is_write()
+            && let steps = WriteSteps::sample(&plan.scenario.load, &mut random)
+            && steps != WriteSteps::default()
+        {
+            tasks.spawn_local(self.device.clone().execute_write(label, operation, steps, random));
+        } else {
+            let request = self.device.create_request(operation);
+            let started = self.device.describe_start(Some(label), &request);
+            let action = StartedAction { session: self.clone(), request: started };
+            self.device.terminal.get_client().start_request(request, action);
         }
+        Some(())
     }
 
     /// Returns the list's `since_cursor`.
@@ -125,35 +178,12 @@ impl Session {
         }
     }
 
-    async fn load_feed(
-        &self,
-        kind: SampleKind,
-        since: Option<Cursor>,
-        time: Timestamp,
-    ) -> Option<()> {
-        let position = since.map_or(SyncPosition::Newest, SyncPosition::Since);
-        let operation =
-            Operation::Post(PostRequest::GetFeed { position, limit: DEFAULT_PAGE_ITEMS });
-        self.feed_cursor.set(
-            match self.device.execute_operation(Some(Label::new(kind, time)), operation).await {
-                Ok(Response::Feed(page)) => Some(page.since_cursor),
-                Err(error) if error.code == ErrorCode::CursorExpired => None,
-                _ => return None,
-            },
-        );
-        if kind == SampleKind::FirstLoad {
-            let mut readers = self.device.get_generator().readers.borrow_mut();
-            readers.add_reader(&self.device, self.feed_cursor.get());
-        }
-        Some(())
-    }
-
-    async fn send_message(
+    fn create_send(
         &self,
         action: Action,
         time: Timestamp,
         random: &mut SmallRng,
-    ) -> Option<()> {
+    ) -> Option<(Label, Operation)> {
         let generator = self.device.get_generator();
         let Membership { key, is_local } = self.sample_membership(random)?;
         let kind = match action {
@@ -166,10 +196,14 @@ impl Session {
             text: generate_text(generator.population.parameters.message_bytes, random),
         });
         let label = Label::new(kind, time).with_data_cell(key.get_home_cell());
-        self.device.execute_write(label, operation, random).await
+        Some((label, operation))
     }
 
-    async fn read_history(&self, time: Timestamp, random: &mut SmallRng) -> Option<()> {
+    fn create_history_read(
+        &self,
+        time: Timestamp,
+        random: &mut SmallRng,
+    ) -> Option<(Label, Operation)> {
         let generator = self.device.get_generator();
         let key = self.sample_membership(random)?.key;
         let message_count = generator.population.count_messages(key).max(1);
@@ -181,11 +215,14 @@ impl Session {
             limit: DEFAULT_MESSAGE_PAGE_ITEMS,
         };
         let label = Label::new(SampleKind::HistoryPage, time).with_data_cell(key.get_home_cell());
-        self.execute_conversation_request(label, request).await.map(drop)
+        Some((label, request.into()))
     }
 
-    async fn read_conversation(&self, time: Timestamp, random: &mut SmallRng) -> Option<()> {
-        let key = self.sample_membership(random)?.key;
+    async fn read_conversation(
+        self: Rc<Self>,
+        key: ConversationKey,
+        time: Timestamp,
+    ) -> Option<()> {
         let conversation_id = self.device.get_generator().cipher.encrypt_conversation(key);
         let label = Label::new(SampleKind::Other, time).with_data_cell(key.get_home_cell());
         let (range, limit) = (MessageRange::Newest, DEFAULT_MESSAGE_PAGE_ITEMS);
@@ -199,12 +236,12 @@ impl Session {
     }
 
     /// Ends one of the account's relations or starts a new one, with equal probability.
-    async fn change_relation(
+    fn create_relation_change(
         &self,
         relation: Relation,
         time: Timestamp,
         random: &mut SmallRng,
-    ) -> Option<()> {
+    ) -> Option<(Label, Operation)> {
         let (generator, account) = (self.device.get_generator(), self.device.account);
         let targets = if relation == Relation::Follow { &self.following } else { &self.blocked };
         let target_count = targets.borrow().len();
@@ -221,13 +258,11 @@ impl Session {
             Relation::Block => PostRequest::SetBlocked { account_id, is_blocked: is_set },
         });
         let label = Label::new(SampleKind::RelationChange, time).with_data_cell(target.cell);
-        self.device.execute_write(label, operation, random).await
+        Some((label, operation))
     }
 
     fn sample_membership(&self, random: &mut SmallRng) -> Option<Membership> {
-        let is_direct = |it: &Membership| matches!(it.key, ConversationKey::Direct(..));
-        let (direct, groups) =
-            self.memberships.split_at(self.memberships.partition_point(is_direct));
+        let (direct, groups) = self.memberships.split_at(self.direct_count);
         let group_send_share = self.device.get_generator().plan.scenario.load.group_send_share;
         let preferred = if group_send_share.sample(random) { groups } else { direct };
         preferred.choose(random).or_else(|| self.memberships.choose(random)).copied()

@@ -13,6 +13,7 @@ use zimra_protocol::{AccountKey, ErrorCode, PostId, Timestamp};
 
 use super::Terminal;
 use super::device::{Device, Label};
+use super::writes::WriteSteps;
 use crate::clock;
 use crate::population::AccountBlock;
 use crate::random::generate_text;
@@ -118,8 +119,11 @@ pub(super) fn start_probes(
 
 fn start_reply(device: Device, post: TimedPost, post_id: PostId, time: Timestamp) {
     let mut random = device.terminal.create_rng((device.account, post.label.kind));
-    let tasks = device.get_generator().tasks.clone();
-    tasks.spawn_local(async move { device.publish_post(Some(post_id), time, &mut random).await });
+    let (generator, label) =
+        (device.terminal.generator.clone(), Label::new(SampleKind::Other, time));
+    let reply = device.create_post(Some(post_id), &mut random);
+    let steps = WriteSteps::sample(&generator.plan.scenario.load, &mut random);
+    generator.tasks.spawn_local(device.execute_write(label, reply, steps, random));
 }
 
 pub(super) fn create_follower_device(

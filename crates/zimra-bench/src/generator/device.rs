@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use zimra_client::RetryTrace;
+use zimra_client::{RetryTrace, sans_io};
 use zimra_history::{Call, Operation, Record, Reply};
 use zimra_protocol::api::{self, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp, Token};
@@ -35,6 +35,13 @@ impl Label {
     pub(super) fn to_follow_up(self) -> Self {
         Self { kind: SampleKind::Other, scheduled_at: clock::get_time(), ..self }
     }
+}
+
+/// What the history and the sample need to know about a request in flight.
+pub(super) struct StartedRequest {
+    pub(super) label: Option<Label>,
+    call: Call,
+    start: Timestamp,
 }
 
 #[derive(Clone)]
@@ -80,13 +87,25 @@ impl Device {
         label: Option<Label>,
         request: Request,
     ) -> Result<Response, Error> {
-        let generator = self.get_generator();
-        let call = generator.translator.translate_request(self.account, &request);
-        let start = clock::get_time();
-        let (result, RetryTrace { first_signal, .. }) =
-            self.terminal.get_client().execute_traced(request).await;
-        let end = clock::get_time();
-        let reply = generator.translator.translate_result(&call, &result);
+        let started = self.describe_start(label, &request);
+        let reply = self.terminal.get_client().handle.execute_traced(request).await;
+        self.record_reply(started, &reply);
+        reply.0
+    }
+
+    /// Describes `request`, which is sent next.
+    pub(super) fn describe_start(&self, label: Option<Label>, request: &Request) -> StartedRequest {
+        let call = self.get_generator().translator.translate_request(self.account, request);
+        StartedRequest { label, call, start: clock::get_time() }
+    }
+
+    pub(super) fn record_reply(
+        &self,
+        StartedRequest { label, call, start }: StartedRequest,
+        (result, RetryTrace { first_signal, .. }): &sans_io::Reply,
+    ) {
+        let (generator, end) = (self.get_generator(), clock::get_time());
+        let reply = generator.translator.translate_result(&call, result);
         let error = result.as_ref().err().map(|error| error.code);
         // An expired cursor is an answer, upon which the application loads the list again.
         let error = error.filter(|code| *code != ErrorCode::CursorExpired);
@@ -110,14 +129,13 @@ impl Device {
             first_retry_signal: first_signal.map(|(_, delay)| start + delay),
             ..self.create_operation(call, reply, end)
         }));
-        result
     }
 
     /// Sends `request`, and stops waiting after `timeout` as if its acknowledgement were lost.
     pub(super) async fn abandon_request(&self, request: Request, timeout: Duration) {
-        let call = self.get_generator().translator.translate_request(self.account, &request);
-        let start = clock::get_time();
-        let _ = tokio::time::timeout(timeout, self.terminal.get_client().execute(request)).await;
+        let StartedRequest { call, start, .. } = self.describe_start(None, &request);
+        let client = self.terminal.get_client();
+        let _ = tokio::time::timeout(timeout, client.handle.execute(request)).await;
         let operation = self.create_operation(call, Reply::Unanswered, clock::get_time());
         self.get_generator().write_record(&Record::Operation(Operation { start, ..operation }));
     }

@@ -4,15 +4,18 @@
 //! applies per process. They share nothing but the plan, and write their results to files.
 
 mod actions;
+mod arrivals;
 mod assignment;
 mod celebrities;
 mod device;
 mod processes;
+mod reactor;
 mod read_back;
 mod session;
 mod settled_reads;
 mod sign_ins;
 mod terminal;
+mod timer_wheel;
 mod workload;
 mod writes;
 
@@ -32,6 +35,7 @@ use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 
 pub(crate) use self::assignment::select_generator_count;
 pub(crate) use self::processes::{run_generators, serve_coordinator};
+use self::reactor::Reactor;
 use self::read_back::WriteLog;
 use self::settled_reads::Readers;
 use self::terminal::Terminal;
@@ -71,6 +75,7 @@ struct Generator {
     cluster: zimra_client::Cluster,
     cipher: IdCipher,
     translator: Translator,
+    reactor: Rc<Reactor>,
     tasks: TaskTracker,
     device_count: Cell<u32>,
     /// The account of the newest ordinary session.
@@ -91,6 +96,7 @@ async fn run_generator(
     report: impl Fn(Progress),
 ) -> Result<()> {
     let generator = Rc::new(Generator::new(plan, index)?);
+    tokio::task::spawn_local(generator.reactor.clone().run());
     let run_stages = async {
         let terminals = generator.start_terminals();
         generator.measure_cpu_time().await;
@@ -133,6 +139,7 @@ impl Generator {
             translator: Translator::new(cipher.clone()),
             cipher,
             plan,
+            reactor: Rc::default(),
             tasks: TaskTracker::new(),
             device_count: Cell::default(),
             last_account: Cell::default(),

@@ -7,8 +7,6 @@
 use std::cell::Cell;
 use std::io::{self, Write};
 use std::process::Stdio;
-use std::sync::LazyLock;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
@@ -16,9 +14,11 @@ use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::runtime::{LocalOptions, LocalRuntime};
+use tokio::time::Instant;
 use zimra_admin::AdminClient;
 
 use super::settled_reads::wait_until_settled;
+use super::timer_wheel::Tick;
 use super::{PROGRESS_INTERVAL, Progress, run_generator};
 use crate::plan::RunPlan;
 use crate::{clock, progress};
@@ -108,16 +108,12 @@ async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
 /// Builds a runtime that polls its sockets once per tick of its timer, instead of waking for each
 /// response. That adds half a millisecond on average to every measured latency.
 fn build_runtime() -> io::Result<LocalRuntime> {
-    const TICK_US: u32 = 1000;
-    static TIMER_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let sleep_until_tick = || {
-        let remaining_us = TICK_US - TIMER_ORIGIN.elapsed().subsec_micros() % TICK_US;
-        std::thread::sleep(Duration::from_micros(remaining_us.into()));
-    };
+    let sleep_until_tick = || std::thread::sleep(Tick::get_current().get_end() - Instant::now());
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime =
         builder.enable_all().on_thread_park(sleep_until_tick).build_local(LocalOptions::default());
-    LazyLock::force(&TIMER_ORIGIN);
+    // This aligns the ticks with those of the runtime.
+    Tick::get_current();
     runtime
 }
 

@@ -2,12 +2,12 @@
 //! results, and notices a write that was not read.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 use zimra_history::{Call, Reply, StreamKey};
 use zimra_protocol::api::{
     ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Response,
@@ -28,15 +28,22 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The final reads end once none of them has been answered for this long.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The sequence numbers of each account's acknowledged appends.
+#[derive(Clone)]
+struct AcknowledgedWrite {
+    account: AccountKey,
+    stream: StreamKey,
+    sequence: u64,
+    terminal: Rc<Terminal>,
+}
+
+/// It is sorted only after the load, so that a write costs no lookup.
 #[derive(Default)]
-pub(super) struct WriteLog(FxHashMap<AccountKey, (Device, BTreeMap<StreamKey, Vec<u64>>)>);
+pub(super) struct WriteLog(Vec<AcknowledgedWrite>);
 
 impl WriteLog {
     pub(super) fn add_write(&mut self, device: &Device, stream: StreamKey, sequence: u64) {
-        let (_, streams) =
-            self.0.entry(device.account).or_insert_with(|| (device.clone(), BTreeMap::new()));
-        streams.entry(stream).or_default().push(sequence);
+        let (account, terminal) = (device.account, device.terminal.clone());
+        self.0.push(AcknowledgedWrite { account, stream, sequence, terminal });
     }
 }
 
@@ -45,8 +52,13 @@ pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Term
         .div_ceil(generator.plan.list_generators().count())
         .max(CONCURRENT_READERS_PER_GENERATOR);
     generator.final_read_answered_at.set(clock::get_time());
-    stream::iter(generator.write_log.take().0.into_values())
-        .map(|(device, streams)| generator.tasks.spawn_local(read_streams(device, streams)))
+    let mut writes = generator.write_log.take().0;
+    // The order is random in the cell, so that the concurrent reads go to many satellites.
+    writes.sort_unstable_by_key(|it| {
+        (FxBuildHasher.hash_one(it.account), it.account, it.stream, it.sequence)
+    });
+    stream::iter(writes.chunk_by(|first, second| first.account == second.account))
+        .map(|writes| generator.tasks.spawn_local(read_streams(writes.to_vec())))
         .buffer_unordered(concurrency)
         .count()
         .await;
@@ -108,11 +120,13 @@ async fn read_preload(device: Device) {
     read_posts(&device, 1).await;
 }
 
-async fn read_streams(device: Device, streams: BTreeMap<StreamKey, Vec<u64>>) {
+/// Reads the sorted `writes` of one account.
+async fn read_streams(writes: Vec<AcknowledgedWrite>) {
+    let device = Device::new(&writes[0].terminal, writes[0].account);
     device.record_instant(Call::StartReadBack, Reply::Done);
-    for (stream, mut sequences) in streams {
-        sequences.sort_unstable();
-        match stream {
+    for writes in writes.chunk_by(|first, second| first.stream == second.stream) {
+        let sequences = Vec::from_iter(writes.iter().map(|write| write.sequence));
+        match writes[0].stream {
             StreamKey::Conversation(key) => read_messages(&device, key, &sequences).await,
             StreamKey::Posts(_) => read_posts(&device, sequences[0]).await,
         }

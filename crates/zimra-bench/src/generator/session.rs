@@ -1,7 +1,4 @@
-//! The life of a session: signing in, its event stream, its Poisson arrivals, and outages.
-//!
-//! The load is open-loop: each action is a task of its own that starts at its scheduled time,
-//! whether or not earlier ones have finished.
+//! The life of a session: signing in, its event stream, and outages.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -9,12 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use zimra_history::{Call, CheckOptions, Reply};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Cursor, Timestamp};
 
 use super::actions::{Action, ActionRates};
+use super::arrivals::Arrival;
 use super::device::{Device, Label};
 use super::{Generator, Terminal};
 use crate::clock;
@@ -38,14 +37,19 @@ pub(super) struct Membership {
 /// The state of the application on one device.
 pub(super) struct Session {
     pub(super) device: Device,
-    /// Direct conversations first.
+    pub(super) rates: ActionRates,
+    pub(super) random: RefCell<SmallRng>,
+    /// The `direct_count` direct conversations first.
     pub(super) memberships: Vec<Membership>,
+    pub(super) direct_count: usize,
     pub(super) following: RefCell<Vec<AccountKey>>,
     pub(super) blocked: RefCell<Vec<AccountKey>>,
     pub(super) feed_cursor: Cell<Option<Cursor>>,
     event_cursor: Cell<Option<Cursor>>,
     /// The time at which the event stream first opened after the last outage.
     subscribed_since: Cell<Option<Timestamp>>,
+    /// The final reads wait for each arrival and request, which keep their session.
+    _tracker_token: TaskTrackerToken,
 }
 
 /// Runs one session after another from `start` to the end of the load.
@@ -77,8 +81,10 @@ pub(super) async fn run_ordinary_sessions(
         let end =
             measurement.end.min(start + sample_interval(load.session_duration_s.0, &mut random));
         let conversations = population.list_conversations(account);
-        Session::new(&terminal, account, population.list_following(account), conversations)
-            .run(start..end, &rates, SmallRng::from_rng(&mut random))
+        let (following, random) =
+            (population.list_following(account), SmallRng::from_rng(&mut random));
+        Session::new(&terminal, account, following, conversations, rates, random)
+            .run(start..end)
             .await;
         start = end;
     }
@@ -95,9 +101,16 @@ pub(super) async fn run_member_session(
     let group = &population.dedicated.hot_groups[group_index];
     let sends_per_s = population.parameters.hot_groups[group_index].sends_per_s.0;
     let rates = ActionRates::from_sends(sends_per_s / group.members.len() as f64);
-    Session::new(&terminal, member, Vec::new(), vec![group.clone()])
-        .run(start..measurement.end, &rates, terminal.create_rng(member))
-        .await;
+    Session::new(
+        &terminal,
+        member,
+        Vec::new(),
+        vec![group.clone()],
+        rates,
+        terminal.create_rng(member),
+    )
+    .run(start..measurement.end)
+    .await;
 }
 
 impl Session {
@@ -106,6 +119,8 @@ impl Session {
         account: AccountKey,
         following: Vec<AccountKey>,
         conversations: Vec<Conversation>,
+        rates: ActionRates,
+        random: SmallRng,
     ) -> Rc<Self> {
         let device = Device::new(terminal, account);
         device.record_import(following.clone(), conversations.iter().map(|it| it.key).collect());
@@ -113,31 +128,31 @@ impl Session {
         let join = |it: &Conversation| Membership { key: it.key, is_local: it.is_local(account) };
         Rc::new(Self {
             device,
+            rates,
+            random: RefCell::new(random),
             memberships: conversations.iter().map(join).collect(),
+            direct_count: conversations
+                .partition_point(|it| matches!(it.key, ConversationKey::Direct(..))),
             following: RefCell::new(following),
             blocked: RefCell::default(),
             feed_cursor: Cell::default(),
             event_cursor: Cell::default(),
             subscribed_since: Cell::default(),
+            _tracker_token: terminal.generator.tasks.token(),
         })
     }
 
-    async fn run(
-        self: Rc<Self>,
-        lifetime: Range<Timestamp>,
-        rates: &ActionRates,
-        mut random: SmallRng,
-    ) {
+    async fn run(self: Rc<Self>, lifetime: Range<Timestamp>) {
         let mut time = lifetime.start;
         loop {
             let outage = self.device.terminal.find_next_outage(time);
             let end =
                 outage.as_ref().map_or(lifetime.end, |it| it.interval.start.min(lifetime.end));
             if time < end {
-                self.start_action(Action::LoadFirstFeedPage, time, &mut random);
-                // As part of this task, the event stream would be polled at every arrival.
+                self.start_action(Action::LoadFirstFeedPage, time);
                 let events = tokio::task::spawn_local(self.clone().receive_events(time));
-                self.generate_arrivals(time..end, rates, &mut random).await;
+                Arrival::schedule_next(self.clone(), time..end);
+                clock::sleep_until(end).await;
                 if end == self.device.terminal.generator.measurement.end {
                     clock::sleep_until(end + COOLDOWN_DURATION).await;
                 }
@@ -149,7 +164,7 @@ impl Session {
                     time = outage.interval.end;
                     clock::sleep_until(time).await;
                     for _ in 0..outage.queued_write_count {
-                        self.start_action(Action::SendMessage, time, &mut random);
+                        self.start_action(Action::SendMessage, time);
                     }
                 }
                 _ => break,
@@ -160,43 +175,6 @@ impl Session {
         if self.subscribed_since.get().is_some_and(|since| since + lag_limit < clock::get_time()) {
             self.device.record_instant(Call::Unsubscribe, Reply::Done);
         }
-    }
-
-    /// Draws arrivals at the highest rate of any phase, and thins them to the current rate.
-    async fn generate_arrivals(
-        self: &Rc<Self>,
-        interval: Range<Timestamp>,
-        rates: &ActionRates,
-        random: &mut SmallRng,
-    ) {
-        let Generator { plan, measurement, .. } = self.device.get_generator();
-        let region = self.device.terminal.get_region();
-        let list_phases = || plan.scenario.load.list_phases(region);
-        let peak_multiplier = plan.scenario.load.get_peak_multiplier(region);
-        let mean_interval_s = 1.0 / (rates.get_total() * peak_multiplier);
-        let mut time = interval.start;
-        loop {
-            time = time + sample_interval(mean_interval_s, random);
-            if time >= interval.end {
-                return clock::sleep_until(interval.end).await;
-            }
-            let get_multiplier = |kind| -> f64 {
-                list_phases().map(|it| it.get_multiplier(kind, measurement.start, time)).product()
-            };
-            let threshold = random.random::<f64>() * peak_multiplier;
-            if threshold < get_multiplier(None)
-                && let action = rates.sample_action(random)
-                && threshold < get_multiplier(Some(action.get_kind()))
-            {
-                clock::sleep_until(time).await;
-                self.start_action(action, time, random);
-            }
-        }
-    }
-
-    fn start_action(self: &Rc<Self>, action: Action, time: Timestamp, random: &mut SmallRng) {
-        let task = self.clone().perform_action(action, time, SmallRng::from_rng(random));
-        self.device.get_generator().tasks.spawn_local(task);
     }
 
     /// Lists the conversations, then records every event from that point or from the last event.
@@ -220,7 +198,8 @@ impl Session {
 
     async fn read_event_stream(&self, is_resumed: bool) -> Result<(), zimra_protocol::Error> {
         let Device { terminal, token, .. } = &self.device;
-        let session = terminal.get_client().create_session(*token);
+        let client = terminal.get_client();
+        let session = client.handle.create_session(*token);
         let mut events = session.subscribe(self.event_cursor.get()).await?;
         if is_resumed {
             self.device.record_instant(Call::ResumeStream, Reply::Done);

@@ -50,5 +50,5 @@ async fn measure_sign_in(terminal: Rc<Terminal>, request: AccountRequest, schedu
 async fn execute_request(terminal: &Terminal, request: AccountRequest) -> Option<ErrorCode> {
     let operation = Operation::Account(request);
     let request = Request { token: None, idempotency_key: None, operation };
-    terminal.get_client().execute(request).await.err().map(|error| error.code)
+    terminal.get_client().handle.execute(request).await.err().map(|error| error.code)
 }

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use zimra_client::Client;
 use zimra_protocol::{CellId, Timestamp};
 
+use super::reactor::LocalClient;
 use super::workload::Workload;
 use super::{Generator, celebrities, session, sign_ins};
 use crate::samples::TerminalMove;
@@ -22,7 +22,10 @@ pub(super) struct Terminal {
     pub(super) id: u32,
     pub(super) cell: CellId,
     pub(super) workload: Workload,
-    client: RefCell<Option<Client>>,
+    region: Option<String>,
+    /// An upper bound on the product of the multipliers of the phases.
+    pub(super) peak_multiplier: f64,
+    client: RefCell<Option<Rc<LocalClient>>>,
 }
 
 impl Terminal {
@@ -32,8 +35,16 @@ impl Terminal {
         cell: CellId,
         workload: Workload,
     ) -> Rc<Self> {
-        let client = RefCell::default();
-        let terminal = Rc::new(Self { generator: generator.clone(), id, cell, workload, client });
+        let region = generator.population.find_region(cell);
+        let terminal = Rc::new(Self {
+            generator: generator.clone(),
+            id,
+            cell,
+            workload,
+            region: region.map(String::from),
+            peak_multiplier: generator.plan.scenario.load.get_peak_multiplier(region),
+            client: RefCell::default(),
+        });
         generator.tasks.spawn_local(terminal.clone().run_workload());
         terminal
     }
@@ -44,25 +55,26 @@ impl Terminal {
     }
 
     /// Returns the client, which connects on first use and after an outage.
-    pub(super) fn get_client(&self) -> Client {
-        let connect = || {
-            Client::new(&self.generator.cluster, population::get_centre(self.cell))
-                .expect("the population lives in covered cells")
-                .with_timeout(Client::DEFAULT_TIMEOUT)
-        };
+    pub(super) fn get_client(&self) -> Rc<LocalClient> {
+        let Generator { reactor, cluster, .. } = &*self.generator;
+        let connect = || LocalClient::new(reactor, cluster, population::get_centre(self.cell));
         self.client.borrow_mut().get_or_insert_with(connect).clone()
+    }
+
+    pub(super) fn prefetch_client(&self) {
+        self.client.borrow().iter().for_each(|client| client.prefetch_state());
     }
 
     /// Drops the client. Its connection closes when the requests in flight have ended.
     pub(super) fn disconnect(&self) {
-        for change in self.client.take().iter().flat_map(Client::list_satellite_changes) {
+        for change in self.client.take().iter().flat_map(|it| it.handle.list_satellite_changes()) {
             self.generator
                 .write_terminal_move(TerminalMove { terminal: self.id, time: change.time });
         }
     }
 
     pub(super) fn get_region(&self) -> Option<&str> {
-        self.generator.population.find_region(self.cell)
+        self.region.as_deref()
     }
 
     /// Returns the first outage of the ground link that ends after `time`, within the run.

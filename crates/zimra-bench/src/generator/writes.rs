@@ -4,46 +4,57 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use zimra_protocol::PostId;
 use zimra_protocol::api::{ConversationRequest, Message, Operation, PostRequest, Response};
-use zimra_protocol::{PostId, Timestamp};
 
 use super::device::{Device, Label};
 use crate::clock;
 use crate::random::{generate_text, sample_interval};
-use crate::samples::SampleKind;
+use crate::scenario::Load;
 
 /// About one local write, so that a retry arrives before, during or after the first commit.
 const MAX_ABANDON_DELAY: Duration = Duration::from_millis(30);
 
+/// What happens to one write apart from its request.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct WriteSteps {
+    is_acknowledgement_lost: bool,
+    is_duplicated: bool,
+    is_deleted: bool,
+}
+
+impl WriteSteps {
+    pub(super) fn sample(load: &Load, random: &mut SmallRng) -> Self {
+        Self {
+            is_acknowledgement_lost: load.lost_acknowledgement_share.sample(random),
+            is_duplicated: load.late_duplicate_share.sample(random),
+            is_deleted: load.delete_share.sample(random),
+        }
+    }
+}
+
 impl Device {
-    pub(super) async fn publish_post(
-        &self,
-        reply_to: Option<PostId>,
-        time: Timestamp,
-        random: &mut SmallRng,
-    ) -> Option<()> {
+    pub(super) fn create_post(&self, reply_to: Option<PostId>, random: &mut SmallRng) -> Operation {
         let text = generate_text(self.get_generator().population.parameters.post_bytes, random);
-        let operation = Operation::Post(PostRequest::CreatePost { text, reply_to });
-        let kind = if reply_to.is_some() { SampleKind::Other } else { SampleKind::Post };
-        self.execute_write(Label::new(kind, time), operation, random).await
+        Operation::Post(PostRequest::CreatePost { text, reply_to })
     }
 
     /// Returns `None` if a step failed or would start after the load has ended.
     pub(super) async fn execute_write(
-        &self,
+        self,
         mut label: Label,
         operation: Operation,
-        random: &mut SmallRng,
+        steps: WriteSteps,
+        mut random: SmallRng,
     ) -> Option<()> {
-        let load = &self.get_generator().plan.scenario.load;
-        let request = self.create_request(operation);
-        if load.lost_acknowledgement_share.sample(random) {
+        let (request, random) = (self.create_request(operation), &mut random);
+        if steps.is_acknowledgement_lost {
             self.abandon_request(request.clone(), MAX_ABANDON_DELAY.mul_f64(random.random())).await;
             label = label.to_follow_up();
         }
-        let duplicate = load.late_duplicate_share.sample(random).then(|| request.clone());
+        let duplicate = steps.is_duplicated.then(|| request.clone());
         let response = self.execute_request(Some(label), request).await.ok()?;
-        if load.delete_share.sample(random)
+        if steps.is_deleted
             && let Some(deletion) = create_deletion(&response)
         {
             self.wait_before_repeat(random).await?;

@@ -45,7 +45,23 @@ const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(10);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 pub type Reply = (Result<Response, Error>, RetryTrace);
-type ReplySender = oneshot::Sender<Reply>;
+
+/// The destination of one request's result.
+pub trait ReplySender: From<oneshot::Sender<Reply>> {
+    fn send_reply(self, reply: Reply);
+    /// Returns whether the application has stopped waiting, which ends the retries.
+    fn is_closed(&self) -> bool;
+}
+
+impl ReplySender for oneshot::Sender<Reply> {
+    fn send_reply(self, reply: Reply) {
+        self.send(reply).ok();
+    }
+
+    fn is_closed(&self) -> bool {
+        oneshot::Sender::is_closed(self)
+    }
+}
 
 /// The sockets. There is at most one connection to a satellite.
 pub trait Network {
@@ -64,7 +80,7 @@ pub enum Command {
     Execute {
         request: Request,
         timeout: Duration,
-        reply: ReplySender,
+        reply: oneshot::Sender<Reply>,
     },
     OpenStream {
         key: u64,
@@ -150,15 +166,15 @@ impl<N: Network> Context<N> {
 }
 
 /// The state machine. Each turn is `set_time`, any number of `handle_*` calls, and `advance`.
-pub struct Dispatcher<N> {
+pub struct Dispatcher<N, R = oneshot::Sender<Reply>> {
     context: Context<N>,
-    requests: Requests,
+    requests: Requests<R>,
     streams: Streams,
     /// A probe that waits for its connection.
     unsent_probe: Option<(SatelliteId, Token)>,
 }
 
-impl<N: Network> Dispatcher<N> {
+impl<N: Network, R: ReplySender> Dispatcher<N, R> {
     pub fn new(
         schedule: Arc<Schedule>,
         location: Location,
@@ -184,12 +200,7 @@ impl<N: Network> Dispatcher<N> {
             next_probe_at: now.monotonic,
             has_route_changed: false,
         };
-        Self {
-            context,
-            requests: Requests::default(),
-            streams: Streams::default(),
-            unsent_probe: None,
-        }
+        Self { context, requests: Requests::new(), streams: Streams::default(), unsent_probe: None }
     }
 
     pub fn get_network(&mut self) -> &mut N {
@@ -205,13 +216,7 @@ impl<N: Network> Dispatcher<N> {
         let now = self.context.now.monotonic;
         match command {
             Command::Execute { request, timeout, reply } => {
-                let context = &mut self.context;
-                if let Some(token) = request.token
-                    && let Some(owner) = context.router.poll_probe(context.now, &mut context.rng)
-                {
-                    self.send_probe(owner, token);
-                }
-                self.requests.submit_request(request, now + timeout, reply, &mut self.context);
+                self.submit_request(request, timeout, reply.into())
             }
             Command::OpenStream { key, token, since, timeout, batches } => {
                 let stream = streams::Stream::new(token, since, now + timeout, batches);
@@ -219,6 +224,21 @@ impl<N: Network> Dispatcher<N> {
             }
             Command::CloseStream { key } => self.streams.close_stream(key, &mut self.context),
         }
+    }
+
+    pub fn submit_request(&mut self, request: Request, timeout: Duration, reply: R) {
+        let context = &mut self.context;
+        if let Some(token) = request.token
+            && let Some(owner) = context.router.poll_probe(context.now, &mut context.rng)
+        {
+            self.send_probe(owner, token);
+        }
+        let deadline = self.context.now.monotonic + timeout;
+        self.requests.submit_request(request, deadline, reply, &mut self.context);
+    }
+
+    pub fn count_pending_requests(&self) -> usize {
+        self.requests.count_pending()
     }
 
     pub fn handle_connected(&mut self, satellite: SatelliteId) {

@@ -56,9 +56,9 @@ struct Attempt {
     started_at: MonotonicTime,
 }
 
-pub(super) struct PendingRequest {
+pub(super) struct PendingRequest<R> {
     frame: ClientFrame,
-    reply: ReplySender,
+    reply: R,
     is_write: bool,
     hashes_password: bool,
     /// Whether the stalled satellite has had the time to answer a probe.
@@ -79,11 +79,11 @@ pub(super) struct PendingRequest {
     trace: RetryTrace,
 }
 
-impl PendingRequest {
+impl<R: ReplySender> PendingRequest<R> {
     pub(super) fn new(
         id: u64,
         request: Request,
-        reply: ReplySender,
+        reply: R,
         now: MonotonicTime,
         deadline: MonotonicTime,
     ) -> Self {
@@ -387,7 +387,7 @@ impl PendingRequest {
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
-        self.reply.send((result, self.trace)).ok();
+        self.reply.send_reply((result, self.trace));
     }
 
     /// Records that this request has expired, in case it or its reply is still on a slow link.
@@ -426,7 +426,7 @@ impl PendingRequest {
                 format!("no satellite answered within {timeout_ms} ms; nothing was written");
             Error::new(ErrorCode::Unavailable, detail).with_retry_after(RECONNECT_DELAY)
         };
-        self.reply.send((Err(error), self.trace)).ok();
+        self.reply.send_reply((Err(error), self.trace));
     }
 
     /// Returns whether an attempt other than the one just answered may have saved the write.

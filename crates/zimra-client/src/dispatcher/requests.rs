@@ -20,20 +20,27 @@ use super::{Context, MIN_SCAN_INTERVAL, NEVER, Network, ReplySender};
 
 pub(super) const MAX_HEDGED_REQUESTS: usize = 4;
 
-#[derive(Default)]
-pub(super) struct Requests {
+pub(super) struct Requests<R> {
     /// By frame id, which is the same in every attempt.
-    pending: FxHashMap<u64, PendingRequest>,
+    pending: FxHashMap<u64, PendingRequest<R>>,
     /// At or before the earliest timeout of a request.
     scan_at: MonotonicTime,
 }
 
-impl Requests {
+impl<R: ReplySender> Requests<R> {
+    pub(super) fn new() -> Self {
+        Self { pending: FxHashMap::default(), scan_at: MonotonicTime::default() }
+    }
+
+    pub(super) fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
     pub(super) fn submit_request<N: Network>(
         &mut self,
         mut request: Request,
         deadline: MonotonicTime,
-        reply: ReplySender,
+        reply: R,
         context: &mut Context<N>,
     ) {
         context.page_limits.apply_limit(&mut request, context.now.monotonic);
@@ -116,7 +123,7 @@ impl Requests {
 
     fn start_due_attempts<N: Network>(&mut self, context: &mut Context<N>) {
         let now = context.now.monotonic;
-        let is_hedged = |request: &&PendingRequest| request.count_viable_attempts(context) > 1;
+        let is_hedged = |request: &&PendingRequest<R>| request.count_viable_attempts(context) > 1;
         let mut hedged_count = self.pending.values().filter(is_hedged).count();
         for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
             let attempt_count = request.count_viable_attempts(context);
@@ -156,8 +163,8 @@ impl Requests {
     /// Lists the selected requests in the order of submission.
     fn list_in_order(
         &mut self,
-        is_selected: impl Fn(&PendingRequest) -> bool,
-    ) -> Vec<&mut PendingRequest> {
+        is_selected: impl Fn(&PendingRequest<R>) -> bool,
+    ) -> Vec<&mut PendingRequest<R>> {
         let mut requests: Vec<_> =
             self.pending.iter_mut().filter(|(_, request)| is_selected(request)).collect();
         requests.sort_unstable_by_key(|(id, _)| **id);
