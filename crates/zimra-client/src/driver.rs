@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{self, Instant};
 use zimra_orbit::Location;
 use zimra_protocol::api::Request;
-use zimra_protocol::prefetch::{prefetch_range, prefetch_whole_value};
+use zimra_protocol::prefetch::{prefetch_shared_value, prefetch_whole_value};
 use zimra_protocol::{MonotonicTime, Now};
 
 use crate::client::{
@@ -40,7 +40,8 @@ impl Driver<oneshot::Sender<Reply>> {
     pub(crate) async fn run(mut self) {
         let mut timer = pin!(time::sleep_until(self.origin));
         poll_fn(|context| {
-            self.prefetch_state();
+            // Among thousands of clients, each turn finds its state out of the processor's cache.
+            prefetch_whole_value(&self);
             let has_timer_expired = timer.is_elapsed();
             let Some(timeout) = self.run_turn(has_timer_expired, context) else {
                 return Poll::Ready(());
@@ -71,13 +72,6 @@ impl<R: ReplySender> Driver<R> {
         Self { dispatcher, handles, status, origin: Instant::now() }
     }
 
-    /// Starts loading the state of the next turn. Among thousands of clients, each turn finds it out
-    /// of the processor's cache.
-    pub fn prefetch_state(&self) {
-        prefetch_whole_value(self);
-        prefetch_range(self.handles.as_ptr().cast(), size_of::<Shared>());
-    }
-
     /// Handles the sockets and the handles' commands. Returns when the timer must next expire, or
     /// `None` once every handle is dropped. The timer must round up to a millisecond, as Tokio's does.
     pub fn run_turn(
@@ -85,13 +79,13 @@ impl<R: ReplySender> Driver<R> {
         has_timer_expired: bool,
         context: &mut Context<'_>,
     ) -> Option<Instant> {
-        let handles = self.handles.upgrade()?;
+        prefetch_shared_value(self.handles.as_ptr());
         let now = self.start_turn();
         if has_timer_expired {
             self.dispatcher.get_network().handle_timeout(now);
         }
         self.dispatch_events(context);
-        for command in handles.commands.take_commands(context.waker()) {
+        for command in self.handles.upgrade()?.commands.take_commands(context.waker()) {
             self.dispatcher.handle_command(command);
         }
         Some(self.finish_turn(context))

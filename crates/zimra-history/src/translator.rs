@@ -5,12 +5,18 @@ use zimra_protocol::api::{
     Request, Response, SyncPosition,
 };
 use zimra_protocol::codec::{self, Encoded};
-use zimra_protocol::{AccountKey, ConversationKey, Error, IdCipher, IdempotencyKey, PostKey};
+use zimra_protocol::{
+    AccountId, AccountKey, ConversationKey, Error, IdCipher, IdempotencyKey, PostId, PostKey,
+    Timestamp,
+};
 
 use crate::{
     Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Relation, Reply,
     StreamKey,
 };
+
+/// The fields of a [`Post`]. They have its encoding, and decode without its three allocations.
+type BorrowedPost<'a> = (PostId, (AccountId, &'a str, &'a str), &'a str, Option<PostId>, Timestamp);
 
 /// Converts API values to history values, with the cluster's id cipher.
 #[derive(Clone)]
@@ -190,7 +196,9 @@ impl Translator {
                 has_more: false,
             },
             (Call::GetFeed(_), Response::Feed(page)) => Reply::Feed {
-                posts: map_all(&page.items.decode().ok()?, |post| self.translate_post(post))?,
+                posts: map_all(&codec::decode::<Vec<_>>(page.items.as_bytes()).ok()?, |post| {
+                    self.translate_post(post)
+                })?,
                 next_cursor: page.next_cursor.map(|cursor| Fingerprint::new(&cursor.0)),
                 since_cursor: Fingerprint::new(&page.since_cursor.0),
                 has_more: page.has_more,
@@ -202,12 +210,12 @@ impl Translator {
     }
 
     fn translate_encoded_post(&self, post: &Encoded<Post>) -> Option<(PostKey, Digest)> {
-        self.translate_post(&post.decode().ok()?)
+        self.translate_post(&codec::decode(post.as_bytes()).ok()?)
     }
 
-    fn translate_post(&self, post: &Post) -> Option<(PostKey, Digest)> {
-        let digest = Digest::new(post.author.account_id, post.text.as_bytes());
-        Some((self.cipher.decrypt_post(post.post_id)?, digest))
+    fn translate_post(&self, post: &BorrowedPost<'_>) -> Option<(PostKey, Digest)> {
+        let &(post_id, (author_id, ..), text, ..) = post;
+        Some((self.cipher.decrypt_post(post_id)?, Digest::new(author_id, text.as_bytes())))
     }
 
     fn translate_conversation(&self, item: &Conversation) -> Option<ConversationRow> {
@@ -241,5 +249,9 @@ fn translate_message(message: &Message) -> Entry {
 }
 
 fn map_all<T, U>(items: &[T], translate: impl Fn(&T) -> Option<U>) -> Option<Vec<U>> {
-    items.iter().map(translate).collect()
+    let mut results = Vec::with_capacity(items.len());
+    for item in items {
+        results.push(translate(item)?);
+    }
+    Some(results)
 }

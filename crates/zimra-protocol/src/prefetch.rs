@@ -25,9 +25,23 @@ pub fn prefetch_value<T: ?Sized>(value: &T) -> &T {
 /// Starts loading all of `value`, whose fields are not read in sequence.
 #[inline]
 pub fn prefetch_whole_value<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    for offset in (0..size_of::<T>()).step_by(MAX_PREFETCH_BYTES) {
-        prefetch_range(start.wrapping_add(offset), size_of::<T>() - offset);
+    prefetch_whole_range(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
+/// Starts loading all of the `value` of an `Rc` or `Arc`, and the reference counts that precede it.
+#[inline]
+pub fn prefetch_shared_value<T>(value: *const T) {
+    const COUNT_BYTES: usize = size_of::<[usize; 2]>();
+    prefetch_whole_range(
+        value.cast::<u8>().wrapping_sub(COUNT_BYTES),
+        COUNT_BYTES + size_of::<T>(),
+    );
+}
+
+#[inline]
+fn prefetch_whole_range(start: *const u8, size_bytes: usize) {
+    for offset in (0..size_bytes).step_by(MAX_PREFETCH_BYTES) {
+        prefetch_range(start.wrapping_add(offset), size_bytes - offset);
     }
 }
 

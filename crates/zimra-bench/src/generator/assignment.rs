@@ -9,8 +9,8 @@ use crate::scenario::Scenario;
 
 /// All terminals of a generator must be able to reconnect at once within the client's timeouts.
 const TERMINALS_PER_GENERATOR: usize = 1000;
-/// About 8,000 operations a second at the default rates, which keeps a generator half idle.
-const SESSIONS_PER_GENERATOR: usize = 10_000;
+/// About 12,000 operations a second at the default rates, which keeps a generator half idle.
+const SESSIONS_PER_GENERATOR: usize = 15_000;
 
 /// The terminals, divided into an ordinary pool and an isolated pool.
 pub(super) struct TerminalPools {

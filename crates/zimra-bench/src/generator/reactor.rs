@@ -19,7 +19,7 @@ use tokio::time::{self, Instant};
 use zimra_client::sans_io::{Driver, Reply, ReplySender};
 use zimra_client::{Client, Cluster, Location};
 use zimra_protocol::api::Request;
-use zimra_protocol::prefetch::prefetch_value;
+use zimra_protocol::prefetch::prefetch_shared_value;
 
 use super::actions::StartedAction;
 use super::arrivals::Arrival;
@@ -94,7 +94,7 @@ impl ReplySender for Requester {
         match self {
             Self::Task(sender) => sender.send_reply(reply),
             Self::Action(client, action) => {
-                prefetch_value(&*action.session);
+                prefetch_shared_value(Rc::as_ptr(&action.session));
                 client.reactor.finished_actions.borrow_mut().push((action, reply));
             }
         }
@@ -137,10 +137,6 @@ impl LocalClient {
                 action.finish_action(client.handle.execute_traced(request).await);
             });
         }
-    }
-
-    pub(super) fn prefetch_state(&self) {
-        self.driver.borrow().prefetch_state();
     }
 
     fn run_turn(&self, has_timer_expired: bool) {
@@ -209,7 +205,7 @@ impl Reactor {
             }
         });
         self.arrivals.borrow_mut().take_due_timers(now, |_, arrival| {
-            prefetch_value(&*arrival.session);
+            prefetch_shared_value(Rc::as_ptr(&arrival.session));
             batch.arrivals.push(arrival);
         });
     }
@@ -218,14 +214,19 @@ impl Reactor {
         turns.extend(self.woken_clients.lock_keys().drain(..).map(|key| (key, false)));
         turns.sort_unstable_by_key(|&(key, has_timer_expired)| (key, !has_timer_expired));
         turns.dedup_by_key(|(key, _)| *key);
-        arrivals.iter().for_each(|it| _ = prefetch_value(&*it.session.device.terminal));
-        let find_client = |key| self.slots.borrow().get(key)?.client.upgrade();
-        let mut clients =
-            turns.drain(..).filter_map(|it| Some((find_client(it.0)?, it.1))).peekable();
-        while let Some((client, has_timer_expired)) = clients.next() {
-            clients.peek().inspect(|(next, _)| next.prefetch_state());
-            client.run_turn(has_timer_expired);
+        arrivals
+            .iter()
+            .for_each(|it| prefetch_shared_value(Rc::as_ptr(&it.session.device.terminal)));
+        for (index, &(key, has_timer_expired)) in turns.iter().enumerate() {
+            let slots = self.slots.borrow();
+            if let Some(next) = turns.get(index + 1).and_then(|(key, _)| slots.get(*key)) {
+                prefetch_shared_value(next.client.as_ptr());
+            }
+            let client = slots.get(key).and_then(|slot| slot.client.upgrade());
+            drop(slots);
+            client.inspect(|client| client.run_turn(has_timer_expired));
         }
+        turns.clear();
         let mut arrivals = arrivals.drain(..).peekable();
         while let Some(arrival) = arrivals.next() {
             arrivals.peek().inspect(|next| next.session.device.terminal.prefetch_client());

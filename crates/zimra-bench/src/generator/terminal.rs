@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use zimra_protocol::prefetch::prefetch_shared_value;
 use zimra_protocol::{CellId, Timestamp};
 
 use super::reactor::LocalClient;
@@ -62,7 +63,7 @@ impl Terminal {
     }
 
     pub(super) fn prefetch_client(&self) {
-        self.client.borrow().iter().for_each(|client| client.prefetch_state());
+        self.client.borrow().iter().for_each(|client| prefetch_shared_value(Rc::as_ptr(client)));
     }
 
     /// Drops the client. Its connection closes when the requests in flight have ended.

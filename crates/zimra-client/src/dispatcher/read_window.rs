@@ -13,6 +13,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use zimra_protocol::{MonotonicTime, SatelliteId, SessionId};
 
 /// A satellite answers within this time, so a later result has waited in a queue.
@@ -34,10 +35,11 @@ struct SentRead {
     in_flight_count: u64,
 }
 
-#[derive(Default)]
-struct Sequences {
-    sent: u64,
-    answered: u64,
+struct Connection {
+    satellite: SatelliteId,
+    sent_sequence: u64,
+    answered_sequence: u64,
+    probe: Option<QueueProbe>,
 }
 
 /// Measures the queue of one connection with pings.
@@ -52,8 +54,8 @@ pub(super) struct ReadWindow {
     /// The unanswered reads by frame id, including those that have timed out.
     reads: FxHashMap<(SatelliteId, u64), SentRead>,
     counts_by_session: FxHashMap<SessionId, u32>,
-    sequences: FxHashMap<SatelliteId, Sequences>,
-    probes: FxHashMap<SatelliteId, QueueProbe>,
+    /// A map would cost each read two more cache misses.
+    connections: SmallVec<[Connection; 1]>,
     max_read_count: u64,
     limited_until: MonotonicTime,
 }
@@ -86,9 +88,9 @@ impl ReadWindow {
         now: MonotonicTime,
     ) {
         let in_flight_count = self.count_in_flight(|_| false) + 1;
-        let sequences = self.sequences.entry(satellite).or_default();
-        sequences.sent += 1;
-        let read = SentRead { session_id, sent_at: now, sequence: sequences.sent, in_flight_count };
+        let Connection { sent_sequence, .. } = get_connection(&mut self.connections, satellite);
+        *sent_sequence += 1;
+        let read = SentRead { session_id, sent_at: now, sequence: *sent_sequence, in_flight_count };
         if self.reads.insert((satellite, id), read).is_none() {
             *self.counts_by_session.entry(session_id).or_default() += 1;
         }
@@ -104,13 +106,14 @@ impl ReadWindow {
         now: MonotonicTime,
     ) -> bool {
         let Some(read) = self.remove_read(satellite, id) else { return false };
-        let sequences = self.sequences.entry(satellite).or_default();
-        sequences.answered = sequences.answered.max(read.sequence);
-        if !is_success || sequences.answered != read.sequence {
+        let Connection { answered_sequence, probe, .. } =
+            get_connection(&mut self.connections, satellite);
+        *answered_sequence = read.sequence.max(*answered_sequence);
+        if !is_success || *answered_sequence != read.sequence {
             return false;
         }
         let latency = now - read.sent_at;
-        let probe = self.probes.entry(satellite).or_insert(QueueProbe {
+        let probe = probe.get_or_insert(QueueProbe {
             min_round_trip: round_trip,
             last_round_trip: round_trip,
             ping_sent_at: None,
@@ -132,7 +135,7 @@ impl ReadWindow {
     }
 
     pub(super) fn record_pong(&mut self, satellite: SatelliteId, now: MonotonicTime) {
-        if let Some(probe) = self.probes.get_mut(&satellite)
+        if let Some(probe) = &mut get_connection(&mut self.connections, satellite).probe
             && let Some(sent_at) = probe.ping_sent_at.take()
         {
             probe.last_round_trip = now - sent_at;
@@ -141,8 +144,8 @@ impl ReadWindow {
     }
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
-        self.sequences.remove(&satellite);
-        self.probes.remove(&satellite);
+        self.connections.retain(|it| it.satellite != satellite);
+        self.connections.shrink_to_fit();
         for (_, id) in Vec::from_iter(self.reads.keys().copied()) {
             self.remove_read(satellite, id);
         }
@@ -158,7 +161,23 @@ impl ReadWindow {
     }
 
     fn count_in_flight(&self, is_excluded: impl Fn(SatelliteId) -> bool) -> u64 {
-        let included = self.sequences.iter().filter(|(satellite, _)| !is_excluded(**satellite));
-        included.map(|(_, sequences)| sequences.sent - sequences.answered).sum()
+        let included = self.connections.iter().filter(|it| !is_excluded(it.satellite));
+        included.map(|it| it.sent_sequence - it.answered_sequence).sum()
     }
+}
+
+fn get_connection(
+    connections: &mut SmallVec<[Connection; 1]>,
+    satellite: SatelliteId,
+) -> &mut Connection {
+    let index = connections.iter().position(|it| it.satellite == satellite).unwrap_or_else(|| {
+        connections.push(Connection {
+            satellite,
+            sent_sequence: 0,
+            answered_sequence: 0,
+            probe: None,
+        });
+        connections.len() - 1
+    });
+    &mut connections[index]
 }

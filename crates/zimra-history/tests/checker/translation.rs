@@ -1,8 +1,10 @@
-use zimra_history::{Call, Content, Reply, Translator};
+use zimra_history::{Call, Content, Digest, FeedPosition, Reply, Translator};
 use zimra_protocol::api::{
-    ConversationRequest, Message, MessageContent, Operation, Request, Response,
+    AccountSummary, ConversationRequest, FeedPage, Message, MessageContent, Operation, Post,
+    Request, Response,
 };
-use zimra_protocol::{AccountKey, IdCipher, Timestamp};
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::{AccountKey, Cursor, IdCipher, PostKey, Timestamp};
 
 use crate::builder::*;
 
@@ -34,4 +36,30 @@ fn acknowledgement_matches_its_send_only_with_the_same_sender_and_text() {
     assert!(!is_match(ALICE, "hello "));
     assert!(!is_match(BOB, "hello"));
     assert_eq!(translator.translate_result(&call, &Ok(Response::Done)), Reply::Malformed);
+}
+
+#[test]
+fn feed_page_yields_the_key_author_and_text_of_each_post() {
+    let (cipher, key) = (IdCipher::new([7; 16]), PostKey { author: BOB, sequence: 3 });
+    let (account_id, post_id) = (cipher.encrypt_account(BOB), cipher.encrypt_post(key));
+    let author = AccountSummary { account_id, handle: "bob".into(), display_name: "Bob".into() };
+    let post = Post {
+        post_id,
+        author,
+        text: "hello".into(),
+        reply_to: Some(post_id),
+        created_at: Timestamp(9),
+    };
+    let page = FeedPage {
+        items: Encoded::new(&vec![post; 2]),
+        next_cursor: None,
+        since_cursor: Cursor([0; 16]),
+        has_more: false,
+        removed_post_ids: Vec::new(),
+    };
+    let (call, result) = (Call::GetFeed(FeedPosition::Newest), Ok(Response::Feed(page)));
+    let Reply::Feed { posts, .. } = Translator::new(cipher).translate_result(&call, &result) else {
+        panic!("the page is malformed");
+    };
+    assert_eq!(posts, [(key, Digest::new(account_id, b"hello")); 2]);
 }

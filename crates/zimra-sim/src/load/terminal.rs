@@ -116,7 +116,8 @@ async fn run_terminal(
     let location = Location::from_cell(sockets.cell).expect("the cell is that of a location");
     let (schedule, seed) =
         (simulation.schedule.clone(), simulation.random.draw_number(0..u64::MAX));
-    let mut dispatcher = Dispatcher::new(schedule, location, sockets, status, seed, read_clocks());
+    let mut dispatcher: Dispatcher<_> =
+        Dispatcher::new(schedule, location, sockets, status, seed, read_clocks());
     let (mut timer, mut timer_deadline) = (simulation.sleep_for(Duration::ZERO).fuse(), None);
     poll_fn(|context| {
         let now = read_clocks();
