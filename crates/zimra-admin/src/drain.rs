@@ -193,7 +193,12 @@ mod tests {
         let fault =
             SatelliteFault { satellite: holders[0], metric: STALLED_BATCH_GAUGE, description: "" };
         for faults in [Vec::new(), vec![fault]] {
-            let shard = ArchiveShardStatus { archive_shard: 0, holders, unconfirmed: Vec::new() };
+            let shard = ArchiveShardStatus {
+                archive_shard: 0,
+                holders,
+                unconfirmed: Vec::new(),
+                has_batches: true,
+            };
             let (satellites, archive_shards) =
                 (holders.map(|id| create_satellite(id, false)).into(), vec![shard]);
             let status = ClusterStatus { satellites, archive_shards, faults, ..Default::default() };

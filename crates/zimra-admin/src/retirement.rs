@@ -166,7 +166,7 @@ impl Retirement<'_> {
         let mut shards = self.status.archive_shards.iter().filter_map(|shard| {
             let name = format!("archive shard {}", shard.archive_shard);
             let is_current = |holder| !shard.unconfirmed.contains(&holder);
-            shard.holders.contains(&self.satellite).then_some(())?;
+            (shard.has_batches && shard.holders.contains(&self.satellite)).then_some(())?;
             self.check_copies(&name, &shard.holders, is_current)
         });
         let is_moving = |group: &&GroupStatus| {

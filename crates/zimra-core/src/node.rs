@@ -193,7 +193,7 @@ impl NodeCore {
     ) -> bool {
         list_directory_groups(cluster, schedule, address)
             .any(|(_, founders)| founders.contains(&address.satellite))
-            || zimra_service::is_archive_monitor(schedule, address)
+            || zimra_service::is_archive_monitor(address)
     }
 
     /// Queues `input` for the next [`Self::advance`]. The driver bounds the input of one turn.
@@ -269,6 +269,11 @@ impl NodeCore {
     /// Describes the local replicas that `filter` selects, as of the last turn.
     pub fn list_replicas(&self, filter: ReplicaFilter) -> Vec<ReplicaStatus> {
         self.get_status().list_replicas(filter)
+    }
+
+    /// Returns the satellites whose archive stores this one has caught up with, on one of its workers.
+    pub fn list_compared_archive_peers(&self) -> Vec<SatelliteId> {
+        self.get_status().service.list_compared_archive_peers()
     }
 
     /// Returns the metrics of the core and the service. A counter's name ends in `_total`.

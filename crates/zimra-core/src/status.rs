@@ -77,6 +77,10 @@ impl Status<'_> {
             }
             _ => (Vec::new(), false),
         };
+        let archive_holders = match group {
+            GroupId::Cell { cell, .. } => self.service.list_archive_holders(cell),
+            GroupId::Directory(_) => Vec::new(),
+        };
         let mut unreachable = status.waiting_for;
         unreachable.extend(status.voters.iter().filter(|voter| engine.is_suspected(**voter)));
         unreachable.sort_unstable();
@@ -94,6 +98,7 @@ impl Status<'_> {
             outbox_age_ms,
             registered_cells,
             is_registration_pending,
+            archive_holders,
         })
     }
 

@@ -14,7 +14,7 @@ use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
     ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode, GroupId, SlotTable, Timestamp};
+use zimra_protocol::{Error, ErrorCode, GroupId, SatelliteId, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -27,8 +27,16 @@ const MAX_PENDING_REQUEST_COUNT: usize = 1024;
 /// What other threads send to the admin thread. Each `id` is a key of `Admin::pending`.
 pub(crate) enum Message {
     Socket(AcceptedSocket),
-    CoreReply { id: u64, result: Result<(), Error> },
-    WorkerStatus { id: u64, replicas: Vec<ReplicaStatus>, metrics: Vec<(&'static str, u64)> },
+    CoreReply {
+        id: u64,
+        result: Result<(), Error>,
+    },
+    WorkerStatus {
+        id: u64,
+        replicas: Vec<ReplicaStatus>,
+        compared_archive_peers: Vec<SatelliteId>,
+        metrics: Vec<(&'static str, u64)>,
+    },
 }
 
 pub(crate) fn run_admin(
@@ -190,12 +198,14 @@ impl Admin {
             Message::CoreReply { id, result } => {
                 self.merge_reply(id, |merged| *merged = result.map(|()| AdminResponse::Done));
             }
-            Message::WorkerStatus { id, replicas, metrics } => self.merge_reply(id, |merged| {
-                if let Ok(AdminResponse::Status(status)) = merged {
-                    status.replicas.extend(replicas);
-                    add_metrics(status, metrics);
-                }
-            }),
+            Message::WorkerStatus { id, replicas, compared_archive_peers, metrics } => self
+                .merge_reply(id, |merged| {
+                    if let Ok(AdminResponse::Status(status)) = merged {
+                        status.replicas.extend(replicas);
+                        status.compared_archive_peers.extend(compared_archive_peers);
+                        add_metrics(status, metrics);
+                    }
+                }),
         }
     }
 
@@ -228,6 +238,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         setting_hashes: satellite.network.get_settings().list_hashes(),
         slot_digest: satellite.network.get_slots().get_digest(),
         replicas: Vec::new(),
+        compared_archive_peers: Vec::new(),
         metrics: Default::default(),
     };
     add_metrics(&mut status, process::list_metrics(path).chain(satellite.list_storage_metrics()));

@@ -75,7 +75,12 @@ impl Links {
                     let mut metrics = self.endpoint.list_metrics();
                     let dropped_count = self.mailbox.count_dropped_messages();
                     metrics.push(("dropped_worker_messages_total", dropped_count));
-                    let status = admin::Message::WorkerStatus { id, replicas: Vec::new(), metrics };
+                    let status = admin::Message::WorkerStatus {
+                        id,
+                        replicas: Vec::new(),
+                        compared_archive_peers: Vec::new(),
+                        metrics,
+                    };
                     self.satellite.start_admin().send_message(status);
                 }
                 Message::Components(components) => arrivals.push(*components),

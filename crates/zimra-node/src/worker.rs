@@ -192,8 +192,10 @@ impl Worker {
             ("dropped_worker_messages_total", self.mailbox.count_dropped_messages()),
         ]);
         let (replicas, satellite) = (self.core.list_replicas(filter), self.satellite.clone());
+        let compared_archive_peers = self.core.list_compared_archive_peers();
         let send_status = move |metrics| {
-            let status = admin::Message::WorkerStatus { id, replicas, metrics };
+            let status =
+                admin::Message::WorkerStatus { id, replicas, compared_archive_peers, metrics };
             satellite.start_admin().send_message(status);
         };
         self.terminals.collect_metrics(metrics, Box::new(send_status));

@@ -37,7 +37,7 @@ impl Schedule {
         self.parameters.archive_shard_count
     }
 
-    /// Returns the satellites of archive shard `shard`, by rendezvous hash: in three planes, and
+    /// Returns the first holders of archive shard `shard`, by rendezvous hash: in three planes, and
     /// on distinct hosts if there are three.
     pub fn get_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {
         match self.archive_satellites.get(usize::from(shard)) {
@@ -46,21 +46,11 @@ impl Schedule {
         }
     }
 
-    /// Returns the satellite that takes a further copy of archive shard `shard` if the one at
-    /// `holder_index` stays down. It avoids that one's host, and is on a fourth host if there is one.
-    pub fn get_archive_spare(&self, shard: u16, holder_index: u8) -> SatelliteId {
-        let holders = self.get_archive_satellites(shard);
-        let lost_holder = [holders[usize::from(holder_index) % holders.len()]];
-        let others = self.get_constellation().list_satellites().filter(|it| !holders.contains(it));
-        others
-            .min_by_key(|&it| {
-                (
-                    self.shares_host(it, &lost_holder),
-                    self.shares_host(it, &holders),
-                    rank_archive_satellite(shard, it),
-                )
-            })
-            .expect("a constellation has more than 3 satellites")
+    /// Returns all satellites, in the order in which archive shard `shard` prefers them as holders.
+    pub fn rank_archive_candidates(&self, shard: u16) -> Vec<SatelliteId> {
+        let mut satellites = Vec::from_iter(self.get_constellation().list_satellites());
+        satellites.sort_by_cached_key(|&satellite| rank_archive_satellite(shard, satellite));
+        satellites
     }
 
     fn compute_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {

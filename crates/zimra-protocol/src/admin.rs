@@ -159,6 +159,8 @@ pub struct NodeStatus {
     pub slot_digest: u64,
     /// The replicas that the filter selected.
     pub replicas: Vec<ReplicaStatus>,
+    /// The satellites whose archive stores this one has caught up with since it last lost data.
+    pub compared_archive_peers: Vec<SatelliteId>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.
     pub metrics: BTreeMap<String, u64>,
 }
@@ -200,6 +202,17 @@ pub struct ReplicaStatus {
     pub registered_cells: Vec<GroupId>,
     /// Whether a served directory shard may lack cells, because of a forced recovery.
     pub is_registration_pending: bool,
+    /// The holders of each archive partition of a cell that has a batch.
+    pub archive_holders: Vec<ArchiveHolders>,
+}
+
+/// The satellites that store an archive partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveHolders {
+    /// The partition's shard.
+    pub shard: u16,
+    /// The satellites whose copies count.
+    pub holders: [SatelliteId; 3],
 }
 
 /// A lease event, and when it happened.

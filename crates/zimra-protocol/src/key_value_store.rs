@@ -48,7 +48,8 @@ pub trait KeyValueStore: Send + Sync {
     ) -> Result<(), StoreError>;
 
     /// Writes all `entries`, whose keys are distinct, atomically, and returns once they are synced.
-    /// After a failure, they may still appear later, but only once they are synced.
+    /// After a failure, they may still appear later, but only once they are synced. An empty value
+    /// deletes its key.
     fn write_batch(
         &self,
         entries: Vec<(Vec<u8>, Vec<u8>)>,

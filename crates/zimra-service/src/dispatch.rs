@@ -121,7 +121,7 @@ impl Service {
                 outbox::handle_cell_call(self, cell, call).await.map(CellReply::Outbox)
             }
             CellCall::Archive(call) => {
-                archive::handle_cell_call(self, cell, call).map(CellReply::Archive)
+                archive::handle_cell_call(self, cell, call).await.map(CellReply::Archive)
             }
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)

@@ -10,7 +10,8 @@ use std::{panic, thread};
 use clap::Parser;
 use tracing::Level;
 use zimra_sim::{
-    LoadOptions, LoadScenario, Summary, simulate_load, simulate_missed_retirement, simulate_seed,
+    LoadOptions, LoadScenario, Summary, simulate_archive_healing, simulate_load,
+    simulate_missed_retirement, simulate_seed,
 };
 
 thread_local! {
@@ -37,6 +38,9 @@ struct Arguments {
     /// First damage the logs of two retired voters, one after the other, while the third is down
     #[arg(long, conflicts_with = "load")]
     missed_retirement: bool,
+    /// First take three archive holders away, one after the other, until each is replaced
+    #[arg(long, conflicts_with_all = ["load", "missed_retirement"])]
+    archive_healing: bool,
     /// Run a load scenario, in which work takes time, in place of random faults
     #[arg(long, value_name = "SCENARIO")]
     load: Option<LoadScenario>,
@@ -71,8 +75,13 @@ fn main() -> ExitCode {
             summary.add_report(&load.report);
         });
     } else {
-        let simulate =
-            if arguments.missed_retirement { simulate_missed_retirement } else { simulate_seed };
+        let simulate = if arguments.missed_retirement {
+            simulate_missed_retirement
+        } else if arguments.archive_healing {
+            simulate_archive_healing
+        } else {
+            simulate_seed
+        };
         simulate_seeds(&arguments, simulate, |report| {
             if !report.violations.is_empty() {
                 println!("{report}");

@@ -12,7 +12,7 @@ use zimra_config::{ClusterConfig, PasswordHashConfig, RateLimit};
 use zimra_orbit::Location;
 
 use crate::cluster::{Hardware, NetworkQuality, START_TIME};
-use crate::faults::{FaultKind, Step, Target};
+use crate::faults::{ArchiveOutage, FaultKind, Step, Target};
 use crate::random::Random;
 use crate::workload::Action;
 
@@ -60,6 +60,8 @@ pub(crate) struct Parameters {
     pub(crate) fault_phase_duration: Duration,
     /// Whether the random faults follow those of `damage_retired_voters`.
     pub(crate) damages_retired_voters: bool,
+    /// The outages that precede the random faults. They need an `archive_tail_age_s` of at most 4.
+    pub(crate) archive_outages: Vec<ArchiveOutage>,
     pub(crate) locations: Vec<Location>,
     pub(crate) user_count: usize,
     /// Adds groups of the largest size, whose members live in this many cells. That takes seconds.
@@ -115,6 +117,7 @@ impl Parameters {
             fault_targets: [Target::VARIANTS, &handoff_targets].concat(),
             fault_phase_duration: random.draw_duration(8000..20_000),
             damages_retired_voters: false,
+            archive_outages: Vec::new(),
             locations: random.choose_subset(&locations, 0.3),
             user_count: random.draw_number(2..=5),
             large_group_cell_count: None,

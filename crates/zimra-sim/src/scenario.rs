@@ -32,6 +32,7 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
     if simulation.parameters.damages_retired_voters {
         faults::damage_retired_voters(simulation).await;
     }
+    faults::replace_archive_holders(simulation).await?;
     run_fault_phase(simulation).await;
     simulation.sleep_for(FAULT_FREE_LOAD_DURATION).await;
     run_phase(simulation, "finishing the writes", workload::stop_users(simulation)).await?;

@@ -53,6 +53,22 @@ pub fn simulate_missed_retirement(seed: u64) -> Report {
     })
 }
 
+/// Like [`simulate_seed`], after three archive holders have been down until they were replaced: one
+/// is lost, one returns with its disk, and one was only cut off.
+pub fn simulate_archive_healing(seed: u64) -> Report {
+    use crate::faults::ArchiveOutage::{FalseSuspicion, Loss, Stop};
+    simulate_with_overrides(seed, |parameters| {
+        parameters.archive_outages = vec![Loss, Stop, FalseSuspicion];
+        parameters.archive_outages.rotate_left(seed as usize % 3);
+        let config = std::sync::Arc::make_mut(&mut parameters.config);
+        config.archive_tail_age_s = config.archive_tail_age_s.min(3);
+        parameters.fault_mode = FaultMode::Overlapping;
+        // The run is ten times as long as others.
+        parameters.max_action_interval_ms = 3000;
+        parameters.max_event_count *= 10;
+    })
+}
+
 pub(crate) fn simulate_with_overrides(
     seed: u64,
     apply_overrides: impl Fn(&mut Parameters),

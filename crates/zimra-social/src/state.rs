@@ -106,6 +106,7 @@ checkpoint_fields!(CellState {
     outbox.interactive.series.chunks,
     messaging.applied_names,
     messaging.succession,
+    streams.memberships,
 });
 
 impl CellState {

@@ -129,7 +129,7 @@ impl AdminClient {
         let misconfigured = satellites.iter().filter(|it| it.mismatched_setting.is_some());
         let misconfigured: Vec<_> = misconfigured.map(|satellite| satellite.id).collect();
         let faults = list_faults(&satellites);
-        let archive_shards = list_archive_shards(&self.cluster.schedule, &satellites);
+        let archive_shards = list_archive_shards(&self.cluster.schedule, &satellites, &reports);
         let mut under_replicated_archive_shards = archive_shards.clone();
         under_replicated_archive_shards.retain(|shard| !shard.unconfirmed.is_empty());
         let outbox_age_ms = groups.iter().map(|group| group.outbox_age_ms).max().unwrap_or(0);
@@ -204,7 +204,7 @@ impl AdminClient {
         groups.into_values().collect()
     }
 
-    /// Updates the metrics of the satellites that report a missed archive batch, until each has
+    /// Updates the reports of the satellites that report a missed archive batch, until each has
     /// reported none. While a satellite is unreachable, such a report is expected to last.
     async fn recheck_missed_batches(&self, reports: &mut Reports) {
         let deadline = Instant::now() + THIRD_COPY_TIMEOUT;
@@ -218,7 +218,7 @@ impl AdminClient {
                 break;
             }
             tokio::time::sleep(RECHECK_INTERVAL).await;
-            reports.extend(self.fetch_reports(satellites, ReplicaFilter::None).await);
+            reports.extend(self.fetch_reports(satellites, ReplicaFilter::All).await);
         }
     }
 

@@ -194,6 +194,7 @@ mod tests {
     fn create_reports(voters: &[SatelliteId], draining: &[SatelliteId]) -> Reports {
         let create_report = |&satellite: &SatelliteId| {
             let replica = ReplicaStatus {
+                archive_holders: Vec::new(),
                 group: GroupId::Directory(0),
                 lease_number: 2,
                 holder: Some(voters[0]),
@@ -208,6 +209,7 @@ mod tests {
                 is_registration_pending: false,
             };
             let status = NodeStatus {
+                compared_archive_peers: Vec::new(),
                 satellite,
                 pid: 1,
                 data_directory: String::new(),

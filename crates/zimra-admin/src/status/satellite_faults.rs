@@ -1,10 +1,12 @@
 //! The faults that satellites report as gauges, and the archive shards that they affect.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::Serialize;
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
 
-use super::SatelliteStatus;
+use super::{Reports, SatelliteStatus};
 
 /// A gauge that is above 0 only while the cluster is unhealthy.
 struct FaultGauge {
@@ -23,7 +25,8 @@ const FAULT_GAUGES: [FaultGauge; 8] = [
     FaultGauge {
         name: "unconfirmed_archive_stores",
         description: "has not yet compared its archive shards with both other holders, or is copying",
-        affects_archive: true,
+        // A copy counts as soon as its own two peers are compared.
+        affects_archive: false,
     },
     FaultGauge {
         name: MISSED_BATCH_GAUGE,
@@ -73,7 +76,7 @@ pub struct SatelliteFault {
     pub description: &'static str,
 }
 
-/// The three copies of an archive shard.
+/// The three copies of those partitions of an archive shard that have the same holders.
 #[derive(Clone, Debug, Serialize)]
 pub struct ArchiveShardStatus {
     /// The shard's index.
@@ -82,6 +85,9 @@ pub struct ArchiveShardStatus {
     pub holders: [SatelliteId; 3],
     /// The holders that are not known to have a current copy.
     pub unconfirmed: Vec<SatelliteId>,
+    /// Whether a cell has archived anything on these holders.
+    #[serde(skip)]
+    pub has_batches: bool,
 }
 
 impl SatelliteStatus {
@@ -105,16 +111,41 @@ pub(super) fn list_faults(satellites: &[SatelliteStatus]) -> Vec<SatelliteFault>
     faults.collect()
 }
 
-/// Describes every archive shard. `satellites` has all satellites, in order of id.
+/// Lists each shard with each set of holders that a cell names, by its most recent replica.
+fn list_used_holders(reports: &Reports) -> BTreeSet<(u16, [SatelliteId; 3])> {
+    let mut replicas = Vec::from_iter(reports.values().flatten().flat_map(|it| &it.replicas));
+    replicas.sort_by_key(|replica| (replica.is_serving, replica.last_position));
+    let by_group =
+        BTreeMap::from_iter(replicas.into_iter().map(|it| (it.group, &it.archive_holders)));
+    by_group.into_values().flatten().map(|it| (it.shard, it.holders)).collect()
+}
+
+/// Describes every archive shard. One without a batch has its first holders, unless one of those is
+/// retired. `satellites` has all satellites, in order of id.
 pub(super) fn list_archive_shards(
     schedule: &Schedule,
     satellites: &[SatelliteStatus],
+    reports: &Reports,
 ) -> Vec<ArchiveShardStatus> {
-    let describe_shard = |archive_shard| {
-        let holders = schedule.get_archive_satellites(archive_shard);
+    let get_satellite = |id: SatelliteId| &satellites[usize::from(id.0)];
+    let used_holders = list_used_holders(reports);
+    let used_shards = BTreeSet::from_iter(used_holders.iter().map(|it| it.0));
+    let first_holders = (0..schedule.get_archive_shard_count())
+        .filter(|shard| !used_shards.contains(shard))
+        .map(|shard| (shard, schedule.get_archive_satellites(shard)))
+        .filter(|(_, holders)| !holders.iter().any(|&holder| get_satellite(holder).is_retired));
+    let describe_shard = |(archive_shard, holders): (u16, [SatelliteId; 3])| {
+        let has_batches = used_shards.contains(&archive_shard);
+        let has_compared = |holder: SatelliteId| {
+            let Ok(report) = &reports[&holder] else { return false };
+            holders.iter().all(|it| *it == holder || report.compared_archive_peers.contains(it))
+        };
         let mut unconfirmed = holders.to_vec();
-        unconfirmed.retain(|holder| !satellites[usize::from(holder.0)].has_current_archive());
-        ArchiveShardStatus { archive_shard, holders, unconfirmed }
+        unconfirmed.retain(|&it| {
+            !get_satellite(it).has_current_archive() || has_batches && !has_compared(it)
+        });
+        ArchiveShardStatus { archive_shard, holders, unconfirmed, has_batches }
     };
-    (0..schedule.get_archive_shard_count()).map(describe_shard).collect()
+    let rows = BTreeSet::from_iter(used_holders.into_iter().chain(first_holders));
+    rows.into_iter().map(describe_shard).collect()
 }

@@ -7,24 +7,28 @@
 use std::cell::{Cell, RefCell};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::{Either, OptionFuture, join, maybe_done, select};
+use futures::future::{OptionFuture, join, maybe_done, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use zimra_config::ClusterConfig;
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
 use zimra_social::CellState;
-use zimra_social::streams::{Manifest, Partition, SealBatch, TrimBatch};
+use zimra_social::streams::{
+    Manifest, Partition, ReplaceHolder, SealBatch, TrimAcknowledgedBatch, TrimBatch,
+};
 
-use super::calls::{BACKGROUND_OPTIONS, WriteBatch};
+use super::calls::{BACKGROUND_OPTIONS, WriteBatch, call_holder};
+use super::candidates::{count_hosts, list_wider_satellites};
 use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
-use super::{PartitionId, audit, lost_records};
+use super::{PartitionId, audit};
 use crate::Service;
 use crate::service::EXPIRY_INTERVAL;
 
@@ -146,6 +150,13 @@ fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) 
     count as u64
 }
 
+fn has_retired_holder(service: &Service, state: &CellState, number: u32) -> bool {
+    let slots = service.host.get_slots();
+    state.streams.get_partition(number).is_some_and(|partition| partition.get_last_version() > 0)
+        && (PartitionId { cell: state.cell, number }.get_membership(service, state).holders.iter())
+            .any(|&holder| slots.is_retired(holder))
+}
+
 fn has_pending_erasure(state: &CellState, number: u32) -> bool {
     state.streams.list_pending_erasures(number).next().is_some()
 }
@@ -187,6 +198,7 @@ async fn run_ticks(service: &Service) {
                         != compute_period(&service.cluster, id, time, interval)
                 };
                 has_passed(inspection_interval)
+                    || has_retired_holder(service, state, number)
                     || partition.tail_bytes > MAX_TAIL_BYTES
                     || (has_passed(erasure_interval) && has_pending_erasure(state, number))
             });
@@ -250,6 +262,10 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
     let is_any_size_due = audit_period.is_some() || inspection.is_continuation;
     let previous = get_partition(service, id)?;
     let mut has_more = previous.sealed_batch.is_some();
+    if has_more {
+        // The batch may be waiting for holders that never return.
+        audit::start_probe(service, id);
+    }
     if !has_more
         && let Some((manifest, is_full)) = plan_due_batch(service, id, is_any_size_due).await?
     {
@@ -269,14 +285,14 @@ async fn inspect_partition(service: &Service, inspection: Inspection) -> Result<
     // A holder that lost its disk just after its acknowledgement may have compared its store with
     // the others before they had the batch. The next batch or a probe finds that out.
     let has_new_batch = inspection.is_continuation || partition.version != previous.version;
+    let is_degraded = partition.is_under_replicated
+        || has_retired_holder(service, &*service.host.read_cell(id.cell)?, id.number);
     // An audit follows the last batch of old records, but a tail may exceed its size for any time.
     match audit_period {
         Some(period) if !has_more || partition.tail_bytes > MAX_TAIL_BYTES => {
             audit::start_audit(service, id, period)
         }
-        _ if !has_more && (partition.is_under_replicated || has_new_batch) => {
-            audit::start_probe(service, id)
-        }
+        _ if is_degraded || (!has_more && has_new_batch) => audit::start_probe(service, id),
         _ => {}
     }
     Ok(has_more)
@@ -333,35 +349,47 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
     let manifest = &*manifest;
     let records = service.host.read_cell(partition.cell)?.streams.copy_batch_records(manifest);
     let record_count = records.len() as u64;
-    let call =
-        WriteBatch { partition, batch: Arc::new(Batch { manifest: manifest.clone(), records }) };
-    let holders = partition.list_holders(service);
-    let write_batch = |holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS);
-    let calls = holders.map(write_batch);
-    // No quorum counts the spare, which may share a host with a holder.
-    let spare_call = OptionFuture::from(partition.find_used_spare(service)?.map(write_batch));
-    let mut spare_call = pin!(maybe_done(spare_call));
-    spare_call.as_mut().now_or_never();
+    let membership = partition.get_membership(service, &*service.host.read_cell(partition.cell)?);
+    let placement = partition.read_placement(service)?;
+    let batch = Arc::new(Batch { manifest: manifest.clone(), records });
+    let call = WriteBatch { partition, placement, batch };
+    let write_batch = async |satellite| {
+        let reply = call_holder(service, partition, satellite, call.clone(), BACKGROUND_OPTIONS);
+        reply.await.ok().map(|()| satellite)
+    };
     let mut acknowledgements =
-        FuturesUnordered::from_iter(calls).filter(|result| std::future::ready(result.is_ok()));
-    let copy_count = acknowledgements.by_ref().take(2).count().await;
-    if copy_count == 0 {
-        lost_records::start_loss_check(service, partition);
+        FuturesUnordered::from_iter(placement.holders.map(&write_batch)).filter_map(ready);
+    let mut candidate_call =
+        pin!(maybe_done(OptionFuture::from(placement.candidate.map(&write_batch))));
+    candidate_call.as_mut().now_or_never();
+    // While one of three hosts is down, two holders may share another.
+    let required_host_count = match service.cluster.hosts.len() {
+        ..3 => 1,
+        _ => count_hosts(service, &placement.holders).min(2),
+    };
+    let mut copies = Vec::new();
+    while copies.len() < 2 || count_hosts(service, &copies) < required_host_count {
+        copies.push(acknowledgements.next().await.ok_or(ErrorCode::Unavailable)?);
     }
-    if copy_count < 2 {
-        return Err(ErrorCode::Unavailable.into());
-    }
-    let reply_times = holders.map(|holder| estimate_reply_time(service, service.address, holder));
-    let timeout = reply_times.into_iter().fold(Duration::ZERO, Duration::max);
-    let other_copies = pin!(async {
-        let (third, ()) = join(acknowledgements.next(), spare_call.as_mut()).await;
-        third.is_some() && spare_call.take_output().flatten().is_none_or(|result| result.is_ok())
+    let reply_times = placement.list_members().map(|member| {
+        estimate_reply_time(service, service.address, partition.locate_worker(service, member))
     });
-    let other_copies = select(other_copies, service.sleep_for(timeout)).await;
-    let is_under_replicated = !matches!(other_copies, Either::Left((true, _)));
-    let command =
-        TrimBatch { partition: partition.number, version: manifest.version, is_under_replicated };
-    service.propose_command(partition.cell, command).await?;
+    let timeout = service.sleep_for(reply_times.fold(Duration::ZERO, Duration::max));
+    let third_copy = async { copies.extend(acknowledgements.next().await) };
+    select(pin!(join(third_copy, candidate_call.as_mut())), timeout).await;
+    let is_under_replicated = copies.len() < placement.holders.len()
+        || !list_wider_satellites(service, partition, &membership).is_empty();
+    let (number, version, membership_number) =
+        (partition.number, manifest.version, membership.number);
+    let trim = TrimBatch { partition: number, version, is_under_replicated };
+    service
+        .propose_command(partition.cell, TrimAcknowledgedBatch { membership_number, trim })
+        .await?;
+    // The version of a busy partition changes during every probe, but not before the next sealing.
+    if candidate_call.take_output().flatten().flatten().is_some() {
+        let command = ReplaceHolder { partition: number, membership_number, version };
+        service.propose_command(partition.cell, command).await?;
+    }
     service.archive.batch_count.update(|count| count + 1);
     service.archive.record_count.update(|count| count + record_count);
     Ok(())

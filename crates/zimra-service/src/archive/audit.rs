@@ -4,23 +4,28 @@
 //! An audit is due until a command has recorded it as complete, so no handoff, restart or error
 //! skips one.
 
+use std::time::Duration;
+
 use futures::future::{join_all, try_join, try_join_all};
 use zimra_config::ClusterConfig;
 use zimra_protocol::{Error, Timestamp};
 use zimra_social::CellState;
-use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit, TrimBatch};
+use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit};
 
 use super::PartitionId;
-use super::archiver::{compute_period, get_inspection_interval, get_partition};
-use super::calls::{AuditPartition, BACKGROUND_OPTIONS};
+use super::archiver::{compute_period, get_inspection_interval};
+use super::calls::{AuditPartition, BACKGROUND_OPTIONS, call_holder};
+use super::healing::Probe;
 use super::lost_erasures::repeat_lost_erasures;
 use super::lost_records::start_loss_check;
 use crate::Service;
 use crate::steps::Pacer;
 
 const INSPECTIONS_PER_AUDIT: u32 = 40;
-/// A holder that fails audits this many periods apart has been down for at least one whole period.
-const SPARE_PERIOD_COUNT: u64 = 2;
+
+pub(super) fn get_audit_interval(cluster: &ClusterConfig) -> Duration {
+    get_inspection_interval(cluster) * INSPECTIONS_PER_AUDIT
+}
 
 /// Returns the current period, unless its audit of the partition `number` is complete or running.
 /// An audit of a later period comes from a wrong clock, and does not count.
@@ -37,7 +42,7 @@ pub(super) fn compute_audit_period(
     id: PartitionId,
     time: Timestamp,
 ) -> u64 {
-    compute_period(cluster, id, time, get_inspection_interval(cluster) * INSPECTIONS_PER_AUDIT)
+    compute_period(cluster, id, time, get_audit_interval(cluster))
 }
 
 /// The audit is a task, because an unreachable holder must not occupy a runner of the archiver.
@@ -58,47 +63,36 @@ pub(super) fn start_probe(service: &Service, id: PartitionId) {
 async fn run_audit(service: &Service, id: PartitionId, period: u64) -> Result<(), Error> {
     let last_audit = service.host.read_cell(id.cell)?.streams.get_last_audit(id.number);
     let check = check_holders(service, id, Some(last_audit.verified_version));
-    let ((verified_version, failed_holders), ()) =
-        try_join(check, evict_reply_lists(service, id)).await?;
-    let outage = (last_audit.outage.filter(|(index, _)| failed_holders.contains(index)))
-        .or(failed_holders.first().map(|&index| (index, period)));
-    let spared_holder = (outage.filter(|&(_, start)| period.abs_diff(start) >= SPARE_PERIOD_COUNT))
-        .map(|(index, _)| index);
-    let audit = Audit { period, verified_version, outage, spared_holder };
-    let command = RecordAudit { partition: id.number, audit };
+    let (verified_version, ()) = try_join(check, evict_reply_lists(service, id)).await?;
+    let command = RecordAudit { partition: id.number, audit: Audit::new(period, verified_version) };
     service.propose_in_background(id.cell, command).await
 }
 
-/// Tells every holder the current version, which starts its repair if it is behind, and lets it
-/// verify the batches that follow `verified_version`. Returns the version after which to continue,
-/// and the indexes of the holders that failed.
+/// Tells every holder the current version and placement, which starts its repair if it is behind, and
+/// lets it verify the batches that follow `verified_version`. Returns the version after which to continue.
 async fn check_holders(
     service: &Service,
     id: PartitionId,
     verified_version: Option<u64>,
-) -> Result<(u64, Vec<u8>), Error> {
-    repeat_lost_erasures(service, id).await?;
-    let partition = get_partition(service, id)?;
-    let version = partition.version;
-    if version == 0 {
-        return Ok((0, Vec::new()));
+) -> Result<u64, Error> {
+    let (mut probe, placement) = (Probe::new(service, id)?, id.read_placement(service)?);
+    // It may wait for a silent holder until the lease ends, and that holder must still be replaced.
+    let erasure_result = repeat_lost_erasures(service, id).await;
+    if probe.partition.get_last_version() == 0 {
+        return erasure_result.map(|()| 0);
     }
-    let call = AuditPartition { partition: id, version, verified_version };
-    let holders = id.list_holders(service).into_iter().chain(id.find_used_spare(service)?);
-    let calls = holders.map(|holder| service.call_worker(holder, call.clone(), BACKGROUND_OPTIONS));
-    let replies = join_all(calls).await;
-    let failed_holders = (0..).zip(&replies).filter(|(_, reply)| reply.is_err());
-    let failed_holders = Vec::from_iter(failed_holders.map(|(index, _)| index));
-    if failed_holders.len() == replies.len() {
+    let version = probe.partition.version;
+    let call = AuditPartition { partition: id, placement, version, verified_version };
+    let audit_copy = |member| call_holder(service, id, member, call.clone(), BACKGROUND_OPTIONS);
+    let mut replies = join_all(placement.list_members().map(audit_copy)).await;
+    probe.is_candidate_current = replies.drain(placement.holders.len()..).any(|it| it.is_ok());
+    probe.is_holder_current = std::array::from_fn(|index| replies[index].is_ok());
+    if replies.iter().all(Result::is_err) {
         start_loss_check(service, id);
     }
-    let is_under_replicated = !failed_holders.is_empty();
-    if is_under_replicated != partition.is_under_replicated {
-        let command = TrimBatch { partition: id.number, version, is_under_replicated };
-        service.propose_command(id.cell, command).await?;
-    }
+    probe.heal_partition(service).await.and(erasure_result)?;
     let verified_version = replies.into_iter().flatten().min().or(verified_version);
-    Ok((verified_version.filter(|&it| it < version).unwrap_or(0), failed_holders))
+    Ok(verified_version.filter(|&it| it < version).unwrap_or(0))
 }
 
 async fn evict_reply_lists(service: &Service, id: PartitionId) -> Result<(), Error> {

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, ErrorCode, JobPool, Priority, SatelliteId, StoreError};
-use zimra_social::define_requests;
 use zimra_social::streams::{Manifest, Record, RecordId, RecordRange, StreamId};
+use zimra_social::{TypedRequest, define_requests};
 
 use super::early_erasures::merge_first_erasures;
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
+use super::placement::Placement;
 use super::prefetch::{self, PushRecords, PushedRecords};
-use super::{PartitionId, reconciliation, repair};
+use super::{PartitionId, abandoned_chunks, reconciliation, repair};
 use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service};
 
@@ -28,6 +29,7 @@ pub(super) const BACKGROUND_OPTIONS: CallOptions = CallOptions {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteBatch {
     pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
     pub(super) batch: Arc<Batch>,
 }
 
@@ -44,6 +46,7 @@ pub struct EraseRecords {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRecords {
     pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
     pub(super) version: u64,
     pub(super) ids: Vec<RecordId>,
 }
@@ -52,6 +55,7 @@ pub struct ReadRecords {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindKey {
     pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
     pub(super) version: u64,
     pub(super) stream: StreamId,
     pub(super) key: IndexedKey,
@@ -66,6 +70,7 @@ pub(crate) type IndexMatch = (u64, Option<Record>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditPartition {
     pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
     pub(super) version: u64,
     /// The holder verifies the next few batches after this version, if there is one.
     pub(super) verified_version: Option<u64>,
@@ -83,6 +88,12 @@ pub struct ReadBatches {
 pub struct ListPartitions {
     pub(super) holder: SatelliteId,
     pub(super) first: Option<PartitionId>,
+}
+
+/// Tells the callee that it shares a partition with `peer`. An empty store would not know that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnouncePeer {
+    pub(super) peer: SatelliteId,
 }
 
 /// Returns the holder's first manifest within `versions` that has erasures.
@@ -108,10 +119,18 @@ pub struct CopyState {
     pub(super) has_next_batch: bool,
 }
 
+impl CopyState {
+    /// Returns whether the holder has any batch. It must have been asked for version 0.
+    pub(super) fn has_batches(&self) -> bool {
+        self.stored_version > 0 || self.has_next_batch
+    }
+}
+
 /// Returns the parts of `ranges` that no batch up to `version` has. The holder must have `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindMissingRecords {
     pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
     pub(super) version: u64,
     pub(super) ranges: Vec<RecordRange>,
 }
@@ -130,23 +149,58 @@ define_requests! {
         ProbeCopy -> CopyState,
         FindMissingRecords -> Vec<RecordRange>,
         EraseRecords -> (),
+        AnnouncePeer -> (),
     }
+}
+
+/// Sends `call` to the worker of `satellite` that serves `partition`. No call waits for a retired one.
+pub(super) async fn call_holder<C: TypedRequest<crate::WorkerCall, crate::WorkerReply>>(
+    service: &Service,
+    partition: PartitionId,
+    satellite: SatelliteId,
+    call: C,
+    options: CallOptions,
+) -> Result<C::Output, Error> {
+    if service.host.get_slots().is_retired(satellite) {
+        return Err(Error::new(
+            ErrorCode::Unavailable,
+            format!("satellite {satellite} is retired"),
+        ));
+    }
+    service.call_worker(partition.locate_worker(service, satellite), call, options).await
+}
+
+/// Compares the copy of `satellite` with `version`.
+pub(super) async fn probe_copy(
+    service: &Service,
+    partition: PartitionId,
+    satellite: SatelliteId,
+    version: u64,
+) -> Result<CopyState, Error> {
+    let call = ProbeCopy { partition, version };
+    call_holder(service, partition, satellite, call, CallOptions::default()).await
 }
 
 pub(crate) async fn handle_worker_call(
     service: &Service,
     call: &WorkerCall,
 ) -> Result<WorkerReply, Error> {
-    let partition = match *call {
-        WorkerCall::WriteBatch(WriteBatch { partition, .. })
-        | WorkerCall::ReadRecords(ReadRecords { partition, .. })
-        | WorkerCall::FindKey(FindKey { partition, .. })
-        | WorkerCall::AuditPartition(AuditPartition { partition, .. })
-        | WorkerCall::FindErasures(FindErasures { partition, .. })
+    let (partition, placement) = match *call {
+        WorkerCall::WriteBatch(WriteBatch { partition, placement, .. })
+        | WorkerCall::ReadRecords(ReadRecords { partition, placement, .. })
+        | WorkerCall::FindKey(FindKey { partition, placement, .. })
+        | WorkerCall::AuditPartition(AuditPartition { partition, placement, .. })
+        | WorkerCall::FindMissingRecords(FindMissingRecords { partition, placement, .. }) => {
+            (partition, Some(placement))
+        }
+        WorkerCall::FindErasures(FindErasures { partition, .. })
         | WorkerCall::EraseRecords(EraseRecords { partition, .. })
         | WorkerCall::ProbeCopy(ProbeCopy { partition, .. })
-        | WorkerCall::FindMissingRecords(FindMissingRecords { partition, .. })
-        | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => partition,
+        | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => (partition, None),
+        WorkerCall::AnnouncePeer(AnnouncePeer { peer }) => {
+            reconciliation::add_peers(service, [peer]);
+            return Ok(WorkerReply::AnnouncePeer(()));
+        }
         WorkerCall::ListPartitions(ref call) => {
             return list_partitions(service, call).await.map(WorkerReply::ListPartitions);
         }
@@ -159,21 +213,30 @@ pub(crate) async fn handle_worker_call(
             return Ok(WorkerReply::PushedRecords(()));
         }
     };
-    let assigns_copy = matches!(call, WorkerCall::WriteBatch(_) | WorkerCall::AuditPartition(_));
-    let call = call.clone();
-    let result =
-        run_holder_job(service, Some(partition), |holder| execute_call(holder, call)).await?;
-    result.map_err(|error| {
+    // The cell counts the replies to these calls as copies.
+    let assignment = placement
+        .filter(|_| matches!(call, WorkerCall::WriteBatch(_) | WorkerCall::AuditPartition(_)));
+    if let Some(placement) = assignment {
+        reconciliation::register_copy(service, partition, placement);
+    }
+    let owned_call = call.clone();
+    let job = run_holder_job(service, Some(partition), move |holder| {
+        assignment.map_or(Ok(()), |placement| holder.store_placement(partition, placement))?;
+        execute_call(holder, owned_call)
+    });
+    let reply = job.await?.map_err(|error| {
         match error {
             HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
                 tracing::warn!(%error, "an archive call failed");
             }
-            // Only the cell decides that the spare has a copy.
-            _ if !assigns_copy && partition.list_spares(service).contains(&service.address) => {}
-            _ => repair::start_repair(service, partition),
+            _ => repair::start_repair(service, partition, placement),
         }
         Error::new(ErrorCode::Unavailable, error.to_string())
-    })
+    })?;
+    if let WorkerCall::AuditPartition(audit) = call {
+        abandoned_chunks::start_due_sweep(service, audit);
+    }
+    Ok(reply)
 }
 
 async fn list_partitions(
@@ -181,45 +244,49 @@ async fn list_partitions(
     &ListPartitions { holder: caller, first }: &ListPartitions,
 ) -> Result<VersionPage, Error> {
     let result = run_holder_job(service, None, move |holder| holder.list_versions(first)).await?;
+    reconciliation::add_peers(service, [caller]);
     let mut page = result.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
-    page.versions.retain(|(partition, _)| {
-        partition.list_holders(service).iter().any(|holder| holder.satellite == caller)
-    });
+    page.copies.retain(|copy| copy.get_placement(service).holders.contains(&caller));
     Ok(page)
 }
 
 fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, HolderError> {
     match call {
-        WorkerCall::WriteBatch(WriteBatch { partition, batch }) => {
+        WorkerCall::WriteBatch(WriteBatch { partition, batch, .. }) => {
             holder.write_batch(partition, &batch).map(WorkerReply::WriteBatch)
         }
         WorkerCall::EraseRecords(call) => {
             holder.erase_records(&call).map(WorkerReply::EraseRecords)
         }
-        WorkerCall::ReadRecords(ReadRecords { partition, version, ids }) => holder
+        WorkerCall::ReadRecords(ReadRecords { partition, version, ids, .. }) => holder
             .read_partition(partition, version, |stored| {
                 Ok((stored.get_version()?, stored.read_records(&ids)?))
             })
             .map(WorkerReply::ReadRecords),
-        WorkerCall::FindKey(FindKey { partition, version, stream, key, unarchived_sequences }) => {
-            holder
-                .read_partition(partition, version, |stored| {
-                    let sequence = stored.find_key(key)?;
-                    let id = sequence
-                        .filter(|it| !unarchived_sequences.iter().any(|range| range.contains(it)))
-                        .map(|sequence| (stream, sequence));
-                    let record = stored.read_records(id.as_slice())?.pop();
-                    Ok((stored.get_version()?, sequence.map(|sequence| (sequence, record))))
-                })
-                .map(WorkerReply::FindKey)
-        }
-        WorkerCall::AuditPartition(AuditPartition { partition, version, verified_version }) => {
-            holder
-                .read_partition(partition, version, |stored| {
-                    verified_version.map_or(Ok(0), |it| stored.verify_batches(it))
-                })
-                .map(WorkerReply::AuditPartition)
-        }
+        WorkerCall::FindKey(FindKey {
+            partition,
+            version,
+            stream,
+            key,
+            unarchived_sequences,
+            ..
+        }) => holder
+            .read_partition(partition, version, |stored| {
+                let sequence = stored.find_key(key)?;
+                let id = sequence
+                    .filter(|it| !unarchived_sequences.iter().any(|range| range.contains(it)))
+                    .map(|sequence| (stream, sequence));
+                let record = stored.read_records(id.as_slice())?.pop();
+                Ok((stored.get_version()?, sequence.map(|sequence| (sequence, record))))
+            })
+            .map(WorkerReply::FindKey),
+        WorkerCall::AuditPartition(AuditPartition {
+            partition, version, verified_version, ..
+        }) => holder
+            .read_partition(partition, version, |stored| {
+                verified_version.map_or(Ok(0), |it| stored.verify_batches(it))
+            })
+            .map(WorkerReply::AuditPartition),
         WorkerCall::FindErasures(FindErasures { partition, versions }) => holder
             .read_partition(partition, 0, |stored| {
                 let early = stored.find_early_erasures(versions.clone())?;
@@ -235,7 +302,9 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 })
             })
             .map(WorkerReply::ProbeCopy),
-        WorkerCall::FindMissingRecords(FindMissingRecords { partition, version, ranges }) => holder
+        WorkerCall::FindMissingRecords(FindMissingRecords {
+            partition, version, ranges, ..
+        }) => holder
             .read_partition(partition, version, |stored| {
                 let find_suffix = |range| stored.find_missing_suffix(range, version).transpose();
                 ranges.into_iter().filter_map(find_suffix).collect()
@@ -247,6 +316,7 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
             .map(WorkerReply::ReadBatches),
         WorkerCall::PushRecords(_)
         | WorkerCall::PushedRecords(_)
+        | WorkerCall::AnnouncePeer(_)
         | WorkerCall::ListPartitions(_) => {
             unreachable!("the call is answered without a job for its partition")
         }

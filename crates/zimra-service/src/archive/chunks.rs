@@ -4,7 +4,7 @@
 //! into aligned windows of sequence numbers and no chunk crosses a window's end, so a read knows
 //! where to start. Boundaries depend on the manifest alone, so all holders have the same chunks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,17 @@ pub(super) struct Chunk<Records = Vec<Record>> {
 /// Posts are written and read singly, and a window of one needs no scan.
 fn get_window_length(stream: StreamId) -> u64 {
     if stream.is_post_list() { 1 } else { WINDOW_RECORD_COUNT }
+}
+
+/// Returns the entry of the chunk `bytes` without its records, if it has any and one of `versions`.
+pub(super) fn build_empty_chunk(
+    key: &[u8],
+    bytes: &[u8],
+    versions: &BTreeSet<u64>,
+) -> Option<Entry> {
+    let chunk: Chunk = decode_value(key, bytes)?;
+    (versions.contains(&chunk.version) && !chunk.records.is_empty())
+        .then(|| encode_entry(key.to_vec(), &Chunk { records: Vec::new(), ..chunk }))
 }
 
 impl StoredPartition<'_> {

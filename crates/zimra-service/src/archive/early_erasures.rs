@@ -11,7 +11,7 @@ use zimra_protocol::{Error, WriteKind};
 use zimra_social::streams::{MAX_BATCH_RECORDS, Manifest, RecordId};
 
 use super::PartitionId;
-use super::calls::{BACKGROUND_OPTIONS, EraseRecords};
+use super::calls::{BACKGROUND_OPTIONS, EraseRecords, call_holder};
 use super::holder::{HolderError, StoredPartition};
 use super::layout::{Entry, decode_value, encode_entry};
 use crate::Service;
@@ -31,11 +31,10 @@ pub(super) async fn send_early_erasures(
         let ids = Vec::from_iter(state.streams.list_pending_erasures(partition.number));
         (state.streams.start_plan(partition.number, now).manifest.version, ids)
     };
-    let holders = partition.list_holders(service).into_iter();
-    let calls = holders.chain(partition.find_used_spare(service)?).map(async |holder| {
+    let calls = partition.read_placement(service)?.list_members().map(async |member| {
         for (version, ids) in (first_version..).zip(ids.chunks(MAX_BATCH_RECORDS)) {
             let call = EraseRecords { partition, version, ids: ids.to_vec() };
-            if service.call_worker(holder, call, BACKGROUND_OPTIONS).await.is_err() {
+            if call_holder(service, partition, member, call, BACKGROUND_OPTIONS).await.is_err() {
                 break;
             }
         }

@@ -16,7 +16,10 @@ use zimra_social::streams::{Manifest, Record};
 use super::PartitionId;
 use super::calls::EraseRecords;
 use super::layout::{decode_value, encode_entry, verify_value};
+use super::obsolete_copies::CopyRegistry;
+use super::placement::Placement;
 use super::reconciliation::Confirmation;
+use crate::Service;
 use crate::steps::STEP_BYTES;
 
 const MAX_PAGE_PARTITIONS: usize = 1024;
@@ -28,10 +31,24 @@ pub struct Batch {
     pub(super) records: Vec<Record>,
 }
 
+/// A store's copy of one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ListedCopy {
+    pub(super) partition: PartitionId,
+    pub(super) version: u64,
+    placement: Option<Placement>,
+}
+
+impl ListedCopy {
+    pub(super) fn get_placement(&self, service: &Service) -> Placement {
+        self.placement.unwrap_or_else(|| self.partition.get_first_placement(service))
+    }
+}
+
 /// Consecutive partitions of a store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VersionPage {
-    pub(super) versions: Vec<(PartitionId, u64)>,
+    pub(super) copies: Vec<ListedCopy>,
     /// The first partition of the next page.
     pub(super) next: Option<PartitionId>,
 }
@@ -42,6 +59,8 @@ pub(super) enum HolderError {
     Stale { stored: u64, required: u64 },
     #[error("the archive partition follows another forced recovery after version {fork}")]
     Diverged { fork: u64 },
+    #[error("the archive partition is being dropped")]
+    Dropping,
     #[error("the archive partition has a missing or corrupt entry")]
     Damaged,
     #[error("the records of the batch do not match its manifest")]
@@ -56,6 +75,7 @@ pub(crate) struct Holder {
     /// The same store, for a check that must not wait for a write.
     unlocked_store: Arc<dyn KeyValueStore>,
     pub(super) confirmation: Confirmation,
+    pub(super) copies: CopyRegistry,
 }
 
 impl Holder {
@@ -64,6 +84,7 @@ impl Holder {
             store: RwLock::new(store.clone()),
             unlocked_store: store,
             confirmation: Confirmation::default(),
+            copies: CopyRegistry::default(),
         }
     }
 
@@ -82,14 +103,23 @@ impl Holder {
         let mut page = VersionPage::default();
         let store = self.store.read().unwrap_or_else(PoisonError::into_inner);
         store.scan_range(&first_key, &last_key, &mut |key, bytes| {
-            let partition = PartitionId::from_version_key(key);
-            if page.versions.len() == MAX_PAGE_PARTITIONS && partition.is_some() {
+            let partition = PartitionId::from_key(key);
+            if page.copies.len() == MAX_PAGE_PARTITIONS && partition.is_some() {
                 page.next = partition;
                 return ControlFlow::Break(());
             }
-            page.versions.extend(partition.map(|it| (it, decode_value(key, bytes).unwrap_or(0))));
+            let version = decode_value(key, bytes).unwrap_or(0);
+            page.copies.extend(partition.map(|partition| ListedCopy {
+                partition,
+                version,
+                placement: None,
+            }));
             ControlFlow::Continue(())
         })?;
+        for copy in &mut page.copies {
+            let stored = StoredPartition { store: &**store, partition: copy.partition };
+            copy.placement = stored.find_placement()?;
+        }
         Ok(page)
     }
 
@@ -106,20 +136,51 @@ impl Holder {
         read(&stored)
     }
 
+    /// Runs `write` while no other job uses the store.
+    pub(super) fn write_partition<T>(
+        &self,
+        partition: PartitionId,
+        write: impl FnOnce(&StoredPartition) -> Result<T, HolderError>,
+    ) -> Result<T, HolderError> {
+        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
+        write(&StoredPartition { store: &**store, partition })
+    }
+
+    /// Syncs `placement`, unless it is the partition's first or the store has a later one.
+    pub(super) fn store_placement(
+        &self,
+        partition: PartitionId,
+        placement: Placement,
+    ) -> Result<(), HolderError> {
+        if placement.revision == 0 {
+            return Ok(());
+        }
+        self.write_partition(partition, |stored| {
+            let previous = stored.find_placement()?;
+            if previous.is_some_and(|it| it == placement || it.revision > placement.revision) {
+                return Ok(());
+            }
+            let mut entries = vec![encode_entry(partition.build_placement_key(), &placement)];
+            // A listing finds a partition by its version.
+            if stored.get_version()? == 0 {
+                entries.push(encode_entry(partition.build_version_key(), &0_u64));
+            }
+            Ok(stored.store.write_batch(entries, WriteKind::Update)?)
+        })
+    }
+
     /// Syncs `batch`, unless `partition` already has it.
     pub(super) fn write_batch(
         &self,
         partition: PartitionId,
         batch: &Batch,
     ) -> Result<(), HolderError> {
-        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
-        StoredPartition { store: &**store, partition }.write_batch(batch)
+        self.write_partition(partition, |stored| stored.write_batch(batch))
     }
 
     /// Syncs the tombstones of `call`, and leaves the partition's version as it is.
     pub(super) fn erase_records(&self, call: &EraseRecords) -> Result<(), HolderError> {
-        let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
-        StoredPartition { store: &**store, partition: call.partition }.erase_records(call)
+        self.write_partition(call.partition, |stored| stored.erase_records(call))
     }
 
     /// Like [`Self::write_batch`] for a batch from another holder. If the batch is on another branch,
@@ -181,6 +242,12 @@ impl StoredPartition<'_> {
         bytes.map_or(Ok(0), |bytes| decode_value(&key, &bytes).ok_or(HolderError::Damaged))
     }
 
+    /// Returns `None` for the first placement. The next audit replaces a corrupt entry.
+    pub(super) fn find_placement(&self) -> Result<Option<Placement>, HolderError> {
+        let key = self.partition.build_placement_key();
+        Ok(self.store.get_cached(&key)?.and_then(|bytes| decode_value(&key, &bytes)))
+    }
+
     /// Returns the batches that follow `version`, up to the first damaged one or until they exceed
     /// `limit_bytes`.
     pub(super) fn read_intact_batches(
@@ -227,6 +294,9 @@ impl StoredPartition<'_> {
         let stored_version = self.require_version(manifest.base_version)?;
         if stored_version >= manifest.version {
             return Ok(());
+        }
+        if stored_version == 0 && self.is_dropping()? {
+            return Err(HolderError::Dropping);
         }
         if manifest.list_ids().take(records.len() + 1).count() != records.len() {
             return Err(HolderError::InvalidBatch);
@@ -298,7 +368,7 @@ impl StoredPartition<'_> {
         Ok(version)
     }
 
-    fn require_version(&self, required: u64) -> Result<u64, HolderError> {
+    pub(super) fn require_version(&self, required: u64) -> Result<u64, HolderError> {
         let stored = self.get_version()?;
         if stored < required {
             return Err(HolderError::Stale { stored, required });

@@ -60,8 +60,7 @@ impl PartitionImage {
             let trim = TrimBatch { partition: number, version, is_under_replicated: false };
             state.execute_command(trim.into());
         }
-        let audit =
-            Audit { period: audit::compute_audit_period(cluster, id, time), ..Audit::default() };
+        let audit = Audit::new(audit::compute_audit_period(cluster, id, time), 0);
         state.execute_command(RecordAudit { partition: number, audit }.into());
         Self { holders: select_holders(schedule, id), id, batches }
     }

@@ -6,6 +6,8 @@
 //! | Kind | Suffix | Value |
 //! |---|---|---|
 //! | `v` | | the partition's version |
+//! | `h` | | the partition's placement, unless it is the first |
+//! | `d` | | nothing; it exists while the copy is being dropped |
 //! | `m` | version | the batch's manifest |
 //! | `e` | | the records that were erased ahead of their batch, each with a version |
 //! | `r` | stream, first sequence number | a chunk of consecutive records |
@@ -21,6 +23,7 @@ use super::PartitionId;
 use super::key_index::KeyHash;
 
 const FORMAT_VERSION: u8 = 1;
+const MAX_SUFFIX_BYTES: usize = 32;
 
 /// A key and its value.
 pub(super) type Entry = (Vec<u8>, Vec<u8>);
@@ -29,14 +32,37 @@ impl PartitionId {
     pub(super) const MIN: Self = Self { cell: CellId(0), number: 0 };
     pub(super) const MAX: Self = Self { cell: CellId(u32::MAX), number: u32::MAX };
 
-    pub(super) fn from_version_key(key: &[u8]) -> Option<Self> {
-        let (cell, number) = key.strip_prefix(&[FORMAT_VERSION, b'v'])?.split_first_chunk()?;
+    /// Parses a key that has no suffix.
+    pub(super) fn from_key(key: &[u8]) -> Option<Self> {
+        let (cell, number) = key.strip_prefix(&[FORMAT_VERSION])?.get(1..)?.split_first_chunk()?;
         let number = u32::from_be_bytes(number.try_into().ok()?);
         Some(Self { cell: CellId(u32::from_be_bytes(*cell)), number })
     }
 
     pub(super) fn build_version_key(self) -> Vec<u8> {
         self.build_key(b'v', &[])
+    }
+
+    pub(super) fn build_placement_key(self) -> Vec<u8> {
+        self.build_key(b'h', &[])
+    }
+
+    pub(super) fn build_drop_key(self) -> Vec<u8> {
+        self.build_key(b'd', &[])
+    }
+
+    /// Returns the first and the last possible key of the partition's chunks.
+    pub(super) fn build_chunk_range(self) -> [Vec<u8>; 2] {
+        self.build_range(b'r')
+    }
+
+    /// Returns the ranges of all keys except those of the version and the drop, in ascending order.
+    pub(super) fn list_content_ranges(self) -> [[Vec<u8>; 2]; 6] {
+        b"ehkmrt".map(|kind| self.build_range(kind))
+    }
+
+    fn build_range(self, kind: u8) -> [Vec<u8>; 2] {
+        [self.build_key(kind, &[]), self.build_key(kind, &[&[u8::MAX; MAX_SUFFIX_BYTES]])]
     }
 
     pub(super) fn build_manifest_key(self, version: u64) -> Vec<u8> {
@@ -105,6 +131,7 @@ mod tests {
     use zimra_social::streams::Manifest;
 
     use super::super::chunks::Chunk;
+    use super::super::placement::Placement;
     use super::*;
 
     #[test]
@@ -114,6 +141,7 @@ mod tests {
             .add_type::<BTreeMap<RecordId, u64>>("early_erasures")
             .add_type::<Chunk>("chunk")
             .add_type::<Vec<(KeyHash, u64)>>("timely_keys")
+            .add_type::<Placement>("placement")
             .assert_file("golden/archive.txt");
     }
 
@@ -127,6 +155,8 @@ mod tests {
             (partition.build_version_key(), b'v', String::new()),
             (partition.build_manifest_key(6), b'm', format!("{:016x}", 6)),
             (partition.build_erasure_key(), b'e', String::new()),
+            (partition.build_placement_key(), b'h', String::new()),
+            (partition.build_drop_key(), b'd', String::new()),
             (
                 partition.build_chunk_key((stream, 6)),
                 b'r',

@@ -13,16 +13,18 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, WorkerAddress};
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SatelliteId};
 use zimra_social::recovery::{DeleteRecords, ReserveVersions};
 use zimra_social::streams::{Body, MAX_BATCH_RECORDS, Manifest, Record, RecordRange};
 
 use super::archiver::get_partition;
-use super::calls::{BACKGROUND_OPTIONS, FindMissingRecords, ProbeCopy, WriteBatch};
+use super::calls::{BACKGROUND_OPTIONS, FindMissingRecords, WriteBatch, call_holder, probe_copy};
+use super::candidates::{SearchScope, probe_other_copies};
 use super::holder::Batch;
+use super::placement::Placement;
 use super::reader::MAX_RECORDS_PER_CALL;
 use super::{PartitionId, audit};
-use crate::{CallOptions, Service};
+use crate::Service;
 
 /// The sender of a lost record is unknown. No account has this index.
 const UNKNOWN_SENDER_INDEX: u32 = u32::MAX;
@@ -31,7 +33,8 @@ const UNKNOWN_SENDER_INDEX: u32 = u32::MAX;
 #[derive(Clone, Copy)]
 struct NewestCopy {
     partition: PartitionId,
-    holder: WorkerAddress,
+    placement: Placement,
+    holder: SatelliteId,
     version: u64,
 }
 
@@ -82,14 +85,13 @@ async fn confirm_loss(
     if lost_version == 0 {
         return Ok(None);
     }
-    let spare = partition.find_used_spare(service)?;
-    let holders = Vec::from_iter(partition.list_holders(service).into_iter().chain(spare));
-    let probe_copy = async |holder: WorkerAddress, version| {
-        let call = ProbeCopy { partition, version };
-        service.call_worker(holder, call, CallOptions::default()).await.map_err(|_| {
-            let detail = format!("the archive holder {} does not answer", holder.satellite);
-            Error::new(ErrorCode::Unavailable, detail)
-        })
+    let placement = partition.read_placement(service)?;
+    let is_recovered = service.host.read_cell(partition.cell)?.streams.gaps.count_recoveries() > 0;
+    let holders = placement.holders;
+    let probe_copy = async |holder, version| {
+        probe_copy(service, partition, holder, version)
+            .await
+            .map_err(|_| create_silence_error(holder))
     };
     let mut copies = FuturesUnordered::from_iter(
         holders.iter().map(async |&holder| (holder, probe_copy(holder, lost_version).await)),
@@ -101,6 +103,7 @@ async fn confirm_loss(
         }
         stale_copies.push(reply.map(|it| NewestCopy {
             partition,
+            placement,
             holder,
             version: it.stored_version,
         }));
@@ -109,21 +112,39 @@ async fn confirm_loss(
     let newest = stale_copies.into_iter().max_by_key(|copy| copy.version);
     let version = newest.map_or(0, |copy| copy.version);
     // A holder that has found damage has version 0, but supplies its intact batches.
-    let replies = try_join_all(holders.iter().map(|&holder| probe_copy(holder, version))).await?;
+    let mut replies = try_join_all(holders.map(|holder| probe_copy(holder, version))).await?;
+    // A forced recovery may have lost the assignment of the real holders.
+    let scope = if is_recovered { SearchScope::All } else { SearchScope::Preferred };
+    for (satellite, reply) in probe_other_copies(service, partition, holders, version, scope).await
+    {
+        match reply {
+            Ok(copy) if copy.stored_version > version => replies.push(copy),
+            Err(_) if is_recovered => return Err(create_silence_error(satellite)),
+            _ => {}
+        }
+    }
     if replies.iter().any(|copy| copy.has_next_batch) {
         return Err(Error::new(ErrorCode::Unavailable, "the archive holders are still repairing"));
     }
     Ok(newest)
 }
 
+fn create_silence_error(satellite: SatelliteId) -> Error {
+    let detail = format!(
+        "satellite {satellite} may have a copy of the archive, and does not answer: start or retire it"
+    );
+    Error::new(ErrorCode::Unavailable, detail)
+}
+
 async fn list_lost_ranges(service: &Service, copy: NewestCopy) -> Result<Vec<RecordRange>, Error> {
-    let NewestCopy { partition, holder, version } = copy;
+    let NewestCopy { partition, placement, holder, version } = copy;
     let archived_ranges =
         service.host.read_cell(partition.cell)?.streams.list_archived_ranges(partition.number);
     let mut lost_ranges = Vec::new();
     for ranges in archived_ranges.chunks(MAX_RECORDS_PER_CALL) {
-        let call = FindMissingRecords { partition, version, ranges: ranges.to_vec() };
-        lost_ranges.extend(service.call_worker(holder, call, BACKGROUND_OPTIONS).await?);
+        let call = FindMissingRecords { partition, placement, version, ranges: ranges.to_vec() };
+        lost_ranges
+            .extend(call_holder(service, partition, holder, call, BACKGROUND_OPTIONS).await?);
     }
     Ok(lost_ranges)
 }
@@ -135,7 +156,7 @@ async fn write_tombstones(
     mut lost_ranges: Vec<RecordRange>,
     versions: RangeInclusive<u64>,
 ) -> Result<(), Error> {
-    let NewestCopy { partition, holder, version: mut base_version } = copy;
+    let NewestCopy { partition, placement, holder, version: mut base_version } = copy;
     let now = service.host.get_time().wall;
     let tombstone = Record {
         sender: AccountKey { cell: partition.cell, index: UNKNOWN_SENDER_INDEX },
@@ -162,8 +183,9 @@ async fn write_tombstones(
         let next_version = (base_version + 1).max(*versions.start());
         let version = if lost_ranges.is_empty() { *versions.end() } else { next_version };
         let manifest = Manifest { base_version, version, ranges, erasures: Vec::new() };
-        let call = WriteBatch { partition, batch: Arc::new(Batch { manifest, records }) };
-        service.call_worker(holder, call, BACKGROUND_OPTIONS).await?;
+        let call =
+            WriteBatch { partition, placement, batch: Arc::new(Batch { manifest, records }) };
+        call_holder(service, partition, holder, call, BACKGROUND_OPTIONS).await?;
         base_version = version;
     }
     Ok(())

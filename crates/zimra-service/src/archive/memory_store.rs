@@ -70,7 +70,14 @@ impl KeyValueStore for MemoryStore {
         if self.failing_sync_count.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok() {
             return Err(StoreError::Unavailable("an injected fault failed a sync".to_owned()));
         }
-        self.lock_entries().extend(entries);
+        let mut stored = self.lock_entries();
+        for (key, value) in entries {
+            if value.is_empty() {
+                stored.remove(&key)
+            } else {
+                stored.insert(key, value)
+            };
+        }
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The archive: old records, on three fixed satellites for each partition of a cell.
+//! The archive: old records, on three satellites for each partition of a cell.
 //!
 //! On the cell's holder, the `archiver` writes batches, an `audit` checks their holders, and the
 //! `reader` fetches records. On an archive satellite, the [`Holder`] stores them, and `repair` copies
@@ -9,15 +9,20 @@
 //! trimmed version with every read. A holder with a lower version, whether it missed a batch, was
 //! rolled back or was wiped, refuses to answer and repairs itself.
 //!
-//! If a holder stays down, a spare satellite takes a further copy. It only supplies repairs.
+//! If a holder stays down, `healing` replaces it, and the former holder later drops its copy
+//! (`obsolete_copies`).
 
+mod abandoned_chunks;
 mod archiver;
 mod audit;
 mod branches;
 mod calls;
+mod candidates;
 mod capacity;
+mod cell_calls;
 mod chunks;
 mod early_erasures;
+mod healing;
 mod holder;
 mod image;
 mod key_index;
@@ -25,6 +30,8 @@ mod layout;
 mod lost_erasures;
 mod lost_records;
 mod memory_store;
+mod monitor;
+mod obsolete_copies;
 mod placement;
 mod prefetch;
 mod reader;
@@ -39,18 +46,17 @@ use std::collections::BTreeSet;
 pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lease_released};
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use capacity::{check_append_capacity, check_write_capacity};
+pub(crate) use cell_calls::{CellCall, CellReply, handle_cell_call};
 pub(crate) use holder::Holder;
 pub use image::PartitionImage;
 pub(crate) use lost_erasures::probe_unknown_partitions;
 pub(crate) use lost_records::replace_lost_records;
 pub use memory_store::MemoryStore;
+pub use monitor::is_archive_monitor;
+pub(crate) use monitor::start_monitor;
 pub use placement::{select_archive_shard, select_first_archive_shard};
 pub(crate) use prefetch::prefetch_ranges;
-pub(crate) use reader::{
-    ArchiveRead, CellCall, CellReply, count_replies, find_key, handle_cell_call,
-};
-pub use reconciliation::is_archive_monitor;
-pub(crate) use reconciliation::start_monitor;
+pub(crate) use reader::{ArchiveRead, count_replies, find_key};
 
 use crate::Service;
 use archiver::Archiver;
@@ -62,6 +68,10 @@ pub(crate) struct WorkerState {
     auditing_partitions: RefCell<BTreeSet<PartitionId>>,
     repairing_partitions: RefCell<BTreeSet<PartitionId>>,
     replacement_lock: futures::lock::Mutex<()>,
+    /// Two peers list each partition, and this lock keeps it from being copied twice.
+    reconciliation_lock: futures::lock::Mutex<()>,
+    /// The partitions that were searched for abandoned chunks since the satellite started.
+    swept_partitions: RefCell<BTreeSet<PartitionId>>,
     push_waiters: RefCell<prefetch::Waiters>,
     silent_holders: RefCell<reader::SilentHolders>,
     batch_count: Cell<u64>,
@@ -69,6 +79,7 @@ pub(crate) struct WorkerState {
     query_count: Cell<u64>,
     pushed_read_count: Cell<u64>,
     repaired_batch_count: Cell<u64>,
+    dropped_copy_count: Cell<u64>,
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
@@ -79,6 +90,7 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
         ("archive_queries_total", state.query_count.get()),
         ("archive_pushed_reads_total", state.pushed_read_count.get()),
         ("archive_repaired_batches_total", state.repaired_batch_count.get()),
+        ("archive_dropped_copies_total", state.dropped_copy_count.get()),
         ("archive_under_replicated_partitions", archiver::count_under_replicated(service)),
         ("archive_stalled_partitions", archiver::count_stalled(service)),
         ("unconfirmed_archive_stores", reconciliation::count_unconfirmed_stores(service)),

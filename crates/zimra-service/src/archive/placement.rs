@@ -1,11 +1,12 @@
-//! Maps a partition to its shard and holders. The result decides where records are stored, so
-//! changing it breaks existing clusters.
-
-use std::collections::BTreeSet;
+//! Maps a partition to its shard and holders. The shard decides where its first batches are stored, so
+//! changing that mapping breaks existing clusters.
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::admin::ArchiveHolders;
 use zimra_protocol::hash::select_bucket;
 use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
+use zimra_social::CellState;
+use zimra_social::streams::Membership;
 
 use crate::Service;
 
@@ -17,6 +18,27 @@ const REGION_MASK: u32 = (1 << 6) - 1;
 pub(super) struct PartitionId {
     pub(super) cell: CellId,
     pub(super) number: u32,
+}
+
+/// The satellites that store a partition, as its cell tells them. A holder uses it only to find its
+/// peers, so an outdated one can delay a repair, but loses nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Placement {
+    /// Orders the placements of a partition, also across forced recoveries. It is 0 for the first.
+    pub(super) revision: u64,
+    pub(super) holders: [SatelliteId; 3],
+    pub(super) candidate: Option<SatelliteId>,
+}
+
+impl Placement {
+    /// Lists the holders, and then the candidate.
+    pub(super) fn list_members(self) -> impl Iterator<Item = SatelliteId> {
+        self.holders.into_iter().chain(self.candidate)
+    }
+
+    pub(super) fn has_member(self, satellite: SatelliteId) -> bool {
+        self.list_members().any(|member| member == satellite)
+    }
 }
 
 /// Returns the archive shard of the first partition of `cell`, which is a small cell's only one.
@@ -38,31 +60,47 @@ impl PartitionId {
         select_bucket(key, shard_count)
     }
 
-    /// Returns the three holders. Each serves the partition on the worker of its cell.
-    pub(super) fn list_holders(self, service: &Service) -> [WorkerAddress; 3] {
+    /// Returns the placement that the partition has until a holder is replaced.
+    pub(super) fn get_first_placement(self, service: &Service) -> Placement {
         let shard = self.select_shard(service.cluster.archive_shard_count);
-        service.schedule.get_archive_satellites(shard).map(|it| self.locate_worker(service, it))
+        let holders = service.schedule.get_archive_satellites(shard);
+        Placement { revision: 0, holders, candidate: None }
     }
 
-    /// Returns the worker that takes a further copy if the holder at `holder_index` stays down.
-    pub(super) fn get_spare(self, service: &Service, holder_index: u8) -> WorkerAddress {
-        let shard = self.select_shard(service.cluster.archive_shard_count);
-        self.locate_worker(service, service.schedule.get_archive_spare(shard, holder_index))
+    /// `state` is that of the partition's cell.
+    pub(super) fn get_membership(self, service: &Service, state: &CellState) -> Membership {
+        let membership = state.streams.find_membership(self.number).copied();
+        membership.unwrap_or_else(|| Membership::new(self.get_first_placement(service).holders))
     }
 
-    /// Returns the spares of all holders. They differ only in a cluster of two or three hosts.
-    pub(super) fn list_spares(self, service: &Service) -> BTreeSet<WorkerAddress> {
-        (0..3).map(|holder_index| self.get_spare(service, holder_index)).collect()
+    /// `state` is that of the partition's cell.
+    pub(super) fn get_placement(self, service: &Service, state: &CellState) -> Placement {
+        let Membership { number, holders, candidate, .. } = self.get_membership(service, state);
+        let revision = state.streams.get_version_floor() + number;
+        Placement { revision, holders, candidate: candidate.map(|it| it.satellite) }
     }
 
-    /// Returns the spare if the served partition has one.
-    pub(super) fn find_used_spare(self, service: &Service) -> Result<Option<WorkerAddress>, Error> {
-        let audit = service.host.read_cell(self.cell)?.streams.get_last_audit(self.number);
-        Ok(audit.spared_holder.map(|holder_index| self.get_spare(service, holder_index)))
+    /// Returns the placement of a partition whose cell this worker serves.
+    pub(super) fn read_placement(self, service: &Service) -> Result<Placement, Error> {
+        Ok(self.get_placement(service, &*service.host.read_cell(self.cell)?))
     }
 
-    fn locate_worker(self, service: &Service, satellite: SatelliteId) -> WorkerAddress {
+    /// Each satellite serves the partition on the worker of its cell.
+    pub(super) fn locate_worker(self, service: &Service, satellite: SatelliteId) -> WorkerAddress {
         let worker = self.cell.select_worker(service.cluster.get_worker_layout());
         WorkerAddress { satellite, worker }
+    }
+}
+
+impl Service {
+    /// Returns the holders of each partition of `cell` that has a batch, according to the local replica.
+    pub fn list_archive_holders(&self, cell: CellId) -> Vec<ArchiveHolders> {
+        let Some(state) = self.host.peek_cell(cell) else { return Vec::new() };
+        let partitions = state.streams.list_partitions().filter(|it| it.1.get_last_version() > 0);
+        Vec::from_iter(partitions.map(|(number, _)| {
+            let id = PartitionId { cell, number };
+            let shard = id.select_shard(self.cluster.archive_shard_count);
+            ArchiveHolders { shard, holders: id.get_membership(self, &state).holders }
+        }))
     }
 }

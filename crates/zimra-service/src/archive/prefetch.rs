@@ -74,16 +74,18 @@ pub(crate) fn prefetch_ranges(
 fn select_route(service: &Service, partition: PartitionId) -> Option<[WorkerAddress; 2]> {
     let (reader, owner) = (service.address.satellite, service.host.locate_cell(partition.cell));
     let estimate_delay = |from: SatelliteId, to| service.schedule.estimate_delay(from, to);
-    let (holders, direct_delay) = (partition.list_holders(service), estimate_delay(reader, owner));
-    let query_delay = holders.iter().map(|it| estimate_delay(owner, it.satellite)).min()?;
+    // Only the cell knows of a replacement. A former holder has nothing to push.
+    let holders = partition.get_first_placement(service).holders;
+    let direct_delay = estimate_delay(reader, owner);
+    let query_delay = holders.iter().map(|&it| estimate_delay(owner, it)).min()?;
     let serial_delay = 2 * (direct_delay + query_delay);
     if serial_delay <= MAX_SERIAL_DELAY {
         return None;
     }
     let measure_path = |via| estimate_delay(reader, via) + estimate_delay(via, owner);
-    let holder = holders.into_iter().min_by_key(|holder| measure_path(holder.satellite))?;
-    (measure_path(holder.satellite) + direct_delay < serial_delay)
-        .then_some([holder, WorkerAddress { satellite: owner, ..holder }])
+    let holder = holders.into_iter().min_by_key(|&holder| measure_path(holder))?;
+    (measure_path(holder) + direct_delay < serial_delay)
+        .then(|| [holder, owner].map(|satellite| partition.locate_worker(service, satellite)))
 }
 
 fn spawn_call<C>(service: &Service, to: WorkerAddress, call: C)

@@ -12,11 +12,12 @@ use zimra_protocol::{
     CellId, Error, ErrorCode, MonotonicTime, PostKey, SatelliteId, WorkerAddress,
 };
 use zimra_social::streams::{Record, RecordId, RecordRange, StreamId, StreamKey};
-use zimra_social::{CellState, TypedRequest, define_requests};
+use zimra_social::{CellState, TypedRequest};
 
 use super::PartitionId;
 use super::calls::{FindKey, FindMissingRecords, IndexMatch, ReadRecords};
 use super::key_index::IndexedKey;
+use super::placement::Placement;
 use super::prefetch::wait_for_push;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 
@@ -65,8 +66,11 @@ impl ArchiveRead {
         let mut calls = Vec::new();
         for (&partition, (version, ids)) in &mut self.partitions {
             let version = std::mem::replace(version, u64::MAX);
+            // An outdated placement only makes a former holder refuse.
+            let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+            let placement = partition.get_placement(service, &state);
             for ids in ids.iter().copied().collect::<Vec<_>>().chunks(MAX_RECORDS_PER_CALL) {
-                let call = ReadRecords { partition, version, ids: ids.to_vec() };
+                let call = ReadRecords { partition, placement, version, ids: ids.to_vec() };
                 calls.push(read_chunk(service, call).map_ok(move |reply| (partition, reply)));
             }
         }
@@ -101,7 +105,7 @@ impl ArchiveRead {
 
     /// Returns the records of this read whose erasure the archive has yet to receive, or `None` if
     /// the cell has trimmed an erasure that the fetched records may predate.
-    fn list_pending_erasures(&self, state: &CellState) -> Option<Vec<RecordId>> {
+    pub(super) fn list_pending_erasures(&self, state: &CellState) -> Option<Vec<RecordId>> {
         let may_miss_erasures = self.partitions.iter().any(|(id, (version, _))| {
             let partition = state.streams.get_partition(id.number);
             partition.is_some_and(|partition| partition.erasure_version > *version)
@@ -110,20 +114,6 @@ impl ArchiveRead {
         (!may_miss_erasures)
             .then(|| ids.filter(|id| state.streams.is_erasure_pending(*id)).collect())
     }
-}
-
-define_requests! {
-    Archive: CellCall -> CellReply {
-        ArchiveRead -> Option<Vec<RecordId>>,
-    }
-}
-
-pub(crate) fn handle_cell_call(
-    service: &Service,
-    cell: CellId,
-    CellCall::ArchiveRead(read): &CellCall,
-) -> Result<CellReply, Error> {
-    Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
 }
 
 /// Returns the newest entry of the key index for the sender and key of `retry`. After a forced
@@ -142,10 +132,11 @@ pub(crate) fn find_key<'a>(
     let stream = stream.to_id();
     let (partition, version) = locate_stream(state, stream);
     let key = IndexedKey::new(stream, retry);
-    let call = FindKey { partition, version, stream, key, unarchived_sequences };
+    let placement = partition.get_placement(service, state);
+    let call = FindKey { partition, placement, version, stream, key, unarchived_sequences };
     async move {
         loop {
-            let replies = query_holders(service, partition, call.clone(), 2).await?;
+            let replies = query_holders(service, partition, placement, call.clone(), 2).await?;
             let matches =
                 replies.into_iter().filter_map(|(version, found)| Some((version, found?)));
             let newest = matches.max_by_key(|(version, found)| (*version, found.0));
@@ -169,8 +160,9 @@ pub(crate) async fn count_replies(service: &Service, post: PostKey) -> Result<u3
     let stream = StreamKey::Replies(post).to_id();
     let (partition, version) = locate_stream(&*service.host.read_cell(post.author.cell)?, stream);
     let ranges = vec![RecordRange { stream, first: 1, last: u32::MAX.into() }];
-    let call = FindMissingRecords { partition, version, ranges };
-    let missing = query_holders(service, partition, call, 1).await?.remove(0);
+    let placement = partition.read_placement(service)?;
+    let call = FindMissingRecords { partition, placement, version, ranges };
+    let missing = query_holders(service, partition, placement, call, 1).await?.remove(0);
     Ok(missing.first().map_or(u32::MAX, |range| (range.first - 1) as u32))
 }
 
@@ -183,7 +175,7 @@ fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
 
 /// Returns the first usable reply or push of any holder.
 async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Record>), Error> {
-    let query = pin!(query_holders(service, call.partition, call.clone(), 1));
+    let query = pin!(query_holders(service, call.partition, call.placement, call.clone(), 1));
     let replies = match select(query, pin!(wait_for_push(service, &call))).await {
         Either::Left((replies, _)) => replies,
         Either::Right((Some(reply), _)) => return Ok(reply),
@@ -208,13 +200,14 @@ pub(super) fn estimate_reply_time(
 async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     service: &Service,
     partition: PartitionId,
+    placement: Placement,
     call: C,
     reply_count: usize,
 ) -> Result<Vec<C::Output>, Error> {
     let estimate_delay = |holder: &WorkerAddress| {
         service.schedule.estimate_delay(service.address.satellite, holder.satellite)
     };
-    let mut holders = partition.list_holders(service);
+    let mut holders = placement.holders.map(|holder| partition.locate_worker(service, holder));
     let (silent_holders, now) =
         (&service.archive.silent_holders, service.host.get_time().monotonic);
     silent_holders.borrow_mut().retain(|_, end| now < *end);

@@ -1,26 +1,32 @@
 //! Reconciliation: a holder proves that its store is current, and repairs it where it is not.
 //!
 //! A holder cannot tell an empty or old store from a current one. Every trimmed batch was synced by
-//! two holders, so after the loss of one copy a peer still has it. The store is therefore confirmed
-//! once it has every version that each of its peers lists. Batches that it misses later are known
-//! to their cell, which marks the partition as under-replicated.
+//! two holders, so after the loss of one copy a peer still has it. A copy is therefore confirmed
+//! once the store has every version that both other holders list. Batches that it misses later are
+//! known to their cell, which marks the partition as under-replicated.
+//!
+//! The peers are the first holders of the satellite's shards, the holders that its stored placements
+//! name, and those that announce themselves. The status takes the holders from the cells, so it does
+//! not count a copy whose peers are still unknown to its holder.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::future::{join_all, ready};
+use futures::future::ready;
 use futures::{StreamExt, stream};
-use zimra_orbit::Schedule;
 use zimra_protocol::{SatelliteId, WorkerAddress};
 
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, ListPartitions, run_holder_job};
+use super::holder::ListedCopy;
+use super::monitor::{MONITOR_WORKER, is_archive_monitor};
+use super::obsolete_copies::get_check_interval;
+use super::placement::Placement;
 use super::repair::repair_partition;
 use crate::{CallOptions, RETRY_DELAY, Service};
 
-/// The worker that starts with the satellite, watches its store and reports its state.
-const MONITOR_WORKER: u8 = 0;
 const MAX_CONCURRENT_REPAIRS: usize = 16;
 /// The timeout of a peer's first listing, which doubles with each failure. A peer may be starting.
 const MIN_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,115 +39,156 @@ pub(super) struct Confirmation(Mutex<ConfirmationState>);
 struct ConfirmationState {
     /// Counts the losses of data. A comparison that began before one proves nothing.
     generation: u64,
-    is_confirmed: bool,
-    is_reconciling: bool,
+    is_started: bool,
+    /// Whether `peers` includes those of the stored placements.
+    is_store_listed: bool,
+    /// For each peer, whether the store was compared with it. Each of the others has a task.
+    peers: BTreeMap<SatelliteId, bool>,
 }
 
 impl Confirmation {
     /// Records that the store has lost data.
     pub(super) fn revoke(&self) {
         let mut state = self.lock_state();
-        (state.generation, state.is_confirmed) = (state.generation + 1, false);
+        let generation = state.generation + 1;
+        *state = ConfirmationState { generation, ..ConfirmationState::default() };
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ConfirmationState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
 
-/// Returns whether the worker at `address` reconciles an archive store when its satellite starts.
-pub fn is_archive_monitor(schedule: &Schedule, address: WorkerAddress) -> bool {
-    address.worker == MONITOR_WORKER && !list_peers(schedule, address.satellite).is_empty()
-}
-
-/// Returns the satellites that share a shard with `satellite`.
-fn list_peers(schedule: &Schedule, satellite: SatelliteId) -> BTreeSet<SatelliteId> {
-    (0..schedule.get_archive_shard_count())
-        .map(|shard| schedule.get_archive_satellites(shard))
-        .filter(|holders| holders.contains(&satellite))
-        .flatten()
-        .filter(|&holder| holder != satellite)
-        .collect()
-}
-
-/// Reconciles the store now, and again whenever it has found its own files to be corrupt.
-pub(crate) fn start_monitor(service: &Service) {
-    if !is_archive_monitor(&service.schedule, service.address) {
-        return;
+    /// Returns `None` if the store has lost data since `generation`.
+    fn lock_generation(&self, generation: u64) -> Option<MutexGuard<'_, ConfirmationState>> {
+        Some(self.lock_state()).filter(|state| state.generation == generation)
     }
-    service.spawn_task(async |service| {
-        loop {
-            start_reconciliation(&service);
-            service.wait_for_expiry_tick().await;
-            if service.shared.archive.is_store_corrupt() {
-                let _ = run_holder_job(&service, None, |holder| holder.list_versions(None)).await;
-            }
+}
+
+impl Service {
+    /// Returns the satellites whose archive stores this one has caught up with since it last lost data.
+    pub fn list_compared_archive_peers(&self) -> Vec<SatelliteId> {
+        let holder = &self.shared.archive;
+        if !is_archive_monitor(self.address) || holder.is_store_corrupt() {
+            return Vec::new();
         }
-    });
+        let state = holder.confirmation.lock_state();
+        state.peers.iter().filter(|(_, is_compared)| **is_compared).map(|it| *it.0).collect()
+    }
 }
 
-/// Returns 1 on one worker of a holder whose store is not confirmed, and otherwise 0.
+/// Returns 1 on one worker of a satellite whose store is not confirmed, and otherwise 0.
 pub(super) fn count_unconfirmed_stores(service: &Service) -> u64 {
-    let holder = &service.shared.archive;
-    let is_confirmed = holder.confirmation.lock_state().is_confirmed && !holder.is_store_corrupt();
-    u64::from(!is_confirmed && is_archive_monitor(&service.schedule, service.address))
+    let (holder, slots) = (&service.shared.archive, service.host.get_slots());
+    let state = holder.confirmation.lock_state();
+    let is_confirmed = state.is_store_listed
+        && state.peers.iter().all(|(&peer, &is_compared)| is_compared || slots.is_retired(peer))
+        && !holder.is_store_corrupt();
+    u64::from(!is_confirmed && is_archive_monitor(service.address))
 }
 
-/// Does nothing if the store is confirmed, or if any worker is reconciling it.
+/// Lists the first holders of the shards that this satellite is a first holder of.
+fn list_first_peers(service: &Service) -> impl Iterator<Item = SatelliteId> {
+    (0..service.schedule.get_archive_shard_count())
+        .map(|shard| service.schedule.get_archive_satellites(shard))
+        .filter(|holders| holders.contains(&service.address.satellite))
+        .flatten()
+}
+
+/// Does nothing unless the satellite has just started or has lost data.
 pub(super) fn start_reconciliation(service: &Service) {
     let mut state = service.shared.archive.confirmation.lock_state();
-    if !state.is_confirmed && !std::mem::replace(&mut state.is_reconciling, true) {
-        service.spawn_task(async |service| reconcile_store(&service).await);
+    if !std::mem::replace(&mut state.is_started, true) {
+        let generation = state.generation;
+        drop(state);
+        add_peers(service, list_first_peers(service));
+        service.spawn_task(async move |service| _ = list_store(&service, generation).await);
     }
 }
 
-async fn reconcile_store(service: &Service) {
-    let confirmation = &service.shared.archive.confirmation;
-    let peers = list_peers(&service.schedule, service.address.satellite);
-    let repair_lock = futures::lock::Mutex::new(());
+/// Registers the stored copies, and adds their peers.
+async fn list_store(service: &Service, generation: u64) -> Option<()> {
+    let (holder, mut first) = (&service.shared.archive, None);
     loop {
-        let generation = confirmation.lock_state().generation;
-        // A peer that is down does not delay the others.
-        join_all(peers.iter().map(async |&peer| {
-            let mut timeout = MIN_LISTING_TIMEOUT;
-            while confirmation.lock_state().generation == generation {
-                let retry_timer = service.sleep_for(timeout);
-                if catch_up_with_peer(service, peer, timeout, &repair_lock).await.is_some() {
-                    break;
-                }
-                retry_timer.await;
-                timeout = BACKGROUND_OPTIONS.timeout.min(2 * timeout);
-            }
-        }))
-        .await;
-        {
-            let mut state = confirmation.lock_state();
-            if state.generation == generation {
-                (state.is_confirmed, state.is_reconciling) = (true, false);
-                return;
-            }
+        drop(holder.confirmation.lock_generation(generation)?);
+        let job = run_holder_job(service, None, move |holder| holder.list_versions(first));
+        let Ok(Ok(page)) = job.await else {
+            service.sleep_for(RETRY_DELAY).await;
+            continue;
+        };
+        for copy in page.copies {
+            holder.copies.insert_unchecked(copy.partition, copy.get_placement(service));
         }
-        service.sleep_for(RETRY_DELAY).await;
+        first = page.next;
+        if first.is_none() {
+            add_peers(service, holder.copies.list_later_holders());
+            holder.confirmation.lock_generation(generation)?.is_store_listed = true;
+            return Some(());
+        }
+    }
+}
+
+/// Records that the cell or a peer has just named this satellite as a member of `placement`.
+pub(super) fn register_copy(service: &Service, partition: PartitionId, placement: Placement) {
+    let check_time = service.host.get_time().monotonic + get_check_interval(service);
+    service.shared.archive.copies.postpone_check(partition, placement, check_time);
+    if placement.revision > 0 && placement.holders.contains(&service.address.satellite) {
+        add_peers(service, placement.holders);
+    }
+}
+
+/// Starts the comparison with each of `peers` that is new. A peer that is down delays no other.
+pub(super) fn add_peers(service: &Service, peers: impl IntoIterator<Item = SatelliteId>) {
+    let mut state = service.shared.archive.confirmation.lock_state();
+    let generation = state.generation;
+    for peer in peers.into_iter().filter(|&peer| peer != service.address.satellite) {
+        if let Entry::Vacant(entry) = state.peers.entry(peer) {
+            entry.insert(false);
+            service.spawn_task(async move |service| {
+                compare_with_peer(&service, peer, generation).await;
+            });
+        }
+    }
+}
+
+/// Repeats the comparison until it succeeds, the store loses data, or `peer` is no longer one.
+async fn compare_with_peer(service: &Service, peer: SatelliteId, generation: u64) -> Option<()> {
+    let (holder, mut timeout) = (&service.shared.archive, MIN_LISTING_TIMEOUT);
+    loop {
+        let retry_timer = service.sleep_for(timeout);
+        if catch_up_with_peer(service, peer, timeout).await.is_some() {
+            holder.confirmation.lock_generation(generation)?.peers.insert(peer, true);
+            return Some(());
+        }
+        retry_timer.await;
+        timeout = BACKGROUND_OPTIONS.timeout.min(2 * timeout);
+        let is_peer = !service.host.get_slots().is_retired(peer)
+            && list_first_peers(service)
+                .chain(holder.copies.list_later_holders())
+                .any(|it| it == peer);
+        let mut state = holder.confirmation.lock_generation(generation)?;
+        if !is_peer {
+            state.peers.remove(&peer);
+            return None;
+        }
     }
 }
 
 /// Repairs the partitions of which `peer` has a later version, and returns `None` if one remains.
-/// Two peers list each partition, and `repair_lock` keeps it from being copied twice.
-async fn catch_up_with_peer(
-    service: &Service,
-    peer: SatelliteId,
-    timeout: Duration,
-    repair_lock: &futures::lock::Mutex<()>,
-) -> Option<()> {
-    let peer = WorkerAddress { satellite: peer, worker: MONITOR_WORKER };
+async fn catch_up_with_peer(service: &Service, peer: SatelliteId, timeout: Duration) -> Option<()> {
+    let worker = WorkerAddress { satellite: peer, worker: MONITOR_WORKER };
     let options = CallOptions { timeout, ..BACKGROUND_OPTIONS };
     let (mut first, mut is_current) = (None, true);
     loop {
         let call = ListPartitions { holder: service.address.satellite, first };
-        let page = service.call_worker(peer, call, options).await.ok()?;
-        let _guard = repair_lock.lock().await;
-        let repairs = (list_outdated(service, page.versions).await?.into_iter())
-            .map(|(partition, version)| repair_partition(service, partition, Some(version)));
+        let page = service.call_worker(worker, call, options).await.ok()?;
+        let _guard = service.archive.reconciliation_lock.lock().await;
+        for copy in &page.copies {
+            register_copy(service, copy.partition, copy.get_placement(service));
+        }
+        let repairs = list_outdated(service, page.copies).await?.into_iter().map(|copy| {
+            let placement = Some(copy.get_placement(service));
+            repair_partition(service, copy.partition, placement, Some((peer, copy.version)))
+        });
         let results = stream::iter(repairs).buffer_unordered(MAX_CONCURRENT_REPAIRS);
         is_current &= results.filter(|result| ready(result.is_none())).count().await == 0;
         first = page.next;
@@ -151,17 +198,15 @@ async fn catch_up_with_peer(
     }
 }
 
-/// Returns those of `versions` that the local store lacks.
-async fn list_outdated(
-    service: &Service,
-    mut versions: Vec<(PartitionId, u64)>,
-) -> Option<Vec<(PartitionId, u64)>> {
+/// Returns those of `copies` whose version the local store lacks.
+async fn list_outdated(service: &Service, mut copies: Vec<ListedCopy>) -> Option<Vec<ListedCopy>> {
+    if copies.is_empty() {
+        return Some(copies);
+    }
     let job = run_holder_job(service, None, move |holder| {
         // The repair of a partition meets its error again, and discards the damage.
-        versions.retain(|&(partition, version)| {
-            holder.read_partition(partition, version, |_| Ok(())).is_err()
-        });
-        Ok(versions)
+        copies.retain(|it| holder.read_partition(it.partition, it.version, |_| Ok(())).is_err());
+        Ok(copies)
     });
     job.await.ok()?.ok()
 }

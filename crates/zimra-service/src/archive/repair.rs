@@ -1,4 +1,4 @@
-//! Repair: a holder that is stale or damaged copies batches from the others, and the spare.
+//! Repair: a holder that is stale or damaged copies batches from the other members.
 //!
 //! It replays them in order through the ordinary write path, so its version is its progress. Repair
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
@@ -8,36 +8,56 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{ErrorCode, WorkClass, WorkerAddress};
+use zimra_protocol::{ErrorCode, SatelliteId, WorkClass, WriteKind};
 
 use super::PartitionId;
-use super::calls::{BACKGROUND_OPTIONS, ReadBatches, ReadRecords, run_holder_job};
+use super::calls::{BACKGROUND_OPTIONS, ReadBatches, call_holder, probe_copy, run_holder_job};
 use super::holder::Batch;
+use super::obsolete_copies::finish_drop;
+use super::placement::Placement;
+use super::reconciliation::register_copy;
 use crate::{CallOptions, Service};
 
 /// The largest batch takes this long on a link of about 50 kbit/s.
 const MAX_COPY_TIMEOUT: Duration = Duration::from_secs(160);
 
-pub(super) fn start_repair(service: &Service, partition: PartitionId) {
+/// `placement` is that of the call which the holder has refused.
+pub(super) fn start_repair(
+    service: &Service,
+    partition: PartitionId,
+    placement: Option<Placement>,
+) {
     if service.archive.repairing_partitions.borrow_mut().insert(partition) {
         service.spawn_task(async move |service| {
-            repair_partition(&service, partition, None).await;
+            repair_partition(&service, partition, placement, None).await;
             service.archive.repairing_partitions.borrow_mut().remove(&partition);
         });
     }
 }
 
-/// Copies until the partition has `target_version`, or returns `None` once no peer supplies a
-/// further batch. Any peer may be down, so all are asked at once, and the first with a batch
-/// supplies the following ones.
+/// Copies until the partition has the version that the peer of `target` has listed, or returns `None`
+/// once no peer supplies a further batch. Any peer may be down, so all are asked at once, and the
+/// first with a batch supplies the following ones.
 pub(super) async fn repair_partition(
     service: &Service,
     partition: PartitionId,
-    target_version: Option<u64>,
+    placement: Option<Placement>,
+    target: Option<(SatelliteId, u64)>,
 ) -> Option<()> {
-    let mut peers = partition.list_holders(service).to_vec();
-    peers.extend(partition.list_spares(service));
-    peers.retain(|peer| peer.satellite != service.address.satellite);
+    let own_id = service.address.satellite;
+    finish_drop(service, partition, WriteKind::Erasure).await?;
+    let update_placement = run_holder_job(service, Some(partition), move |holder| {
+        placement.map_or(Ok(()), |placement| holder.store_placement(partition, placement))?;
+        holder.read_partition(partition, 0, |stored| stored.find_placement())
+    });
+    let stored = update_placement.await.ok()?.ok()?;
+    let stored = stored.unwrap_or_else(|| partition.get_first_placement(service));
+    // Any other copy would get no erasures, and a former holder may have one of an abandoned branch.
+    if !stored.has_member(own_id) || target.is_some_and(|(peer, _)| !stored.has_member(peer)) {
+        return Some(());
+    }
+    register_copy(service, partition, stored);
+    let peers = Vec::from_iter(stored.list_members().filter(|&member| member != own_id));
     let repair = Repair { service, partition, timeout: Cell::new(BACKGROUND_OPTIONS.timeout) };
     let mut source = None;
     loop {
@@ -47,7 +67,7 @@ pub(super) async fn repair_partition(
             holder.read_partition(partition, 0, |stored| stored.get_version())
         });
         let version = read_version.await.ok()?.ok()?;
-        if target_version.is_some_and(|target| version >= target) {
+        if target.is_some_and(|(_, target_version)| version >= target_version) {
             return Some(());
         }
         source = match source {
@@ -67,7 +87,7 @@ struct Repair<'a> {
 impl Repair<'_> {
     /// Copies the first reply of `peers` that has a batch after `version`, and returns its sender.
     /// Returns `None` if there is no such reply or the write fails.
-    async fn copy_batches(&self, version: u64, peers: &[WorkerAddress]) -> Option<WorkerAddress> {
+    async fn copy_batches(&self, version: u64, peers: &[SatelliteId]) -> Option<SatelliteId> {
         let Self { service, partition, .. } = *self;
         let replies = FuturesUnordered::from_iter(peers.iter().map(async |&peer| {
             let batches = self.fetch_batches(version, peer).await?;
@@ -89,12 +109,13 @@ impl Repair<'_> {
     }
 
     /// A batch cannot be split, so after a timeout a peer that answers a small call gets more time.
-    async fn fetch_batches(&self, version: u64, peer: WorkerAddress) -> Option<Vec<Batch>> {
+    async fn fetch_batches(&self, version: u64, peer: SatelliteId) -> Option<Vec<Batch>> {
         let Self { service, partition, .. } = *self;
         loop {
             let (timeout, start) = (self.timeout.get(), service.host.get_time().monotonic);
             let options = CallOptions { timeout, ..BACKGROUND_OPTIONS };
-            match service.call_worker(peer, ReadBatches { partition, version }, options).await {
+            let call = ReadBatches { partition, version };
+            match call_holder(service, partition, peer, call, options).await {
                 Err(it) if it.code == ErrorCode::OutcomeUnknown && timeout < MAX_COPY_TIMEOUT => {}
                 Err(_) => return None,
                 Ok(batches) => {
@@ -104,9 +125,8 @@ impl Repair<'_> {
                     return Some(batches);
                 }
             }
-            let probe = ReadRecords { partition, version: 0, ids: Vec::new() };
-            let reply = service.call_worker(peer, probe, CallOptions::default()).await;
-            reply.ok().filter(|(peer_version, _)| *peer_version > version)?;
+            let reply = probe_copy(service, partition, peer, u64::MAX).await;
+            reply.ok().filter(|copy| copy.stored_version > version)?;
             self.timeout.set(2 * timeout);
         }
     }

@@ -179,6 +179,10 @@ impl Host for TestHost {
         ready(Ok(self.world.cells.borrow().keys().copied().collect())).boxed_local()
     }
 
+    fn get_slots(&self) -> std::sync::Arc<zimra_protocol::SlotTable> {
+        self.world.slots.borrow().clone()
+    }
+
     fn list_replicas(&self) -> crate::KnownCells {
         unreachable!("only the node core registers cells")
     }

@@ -86,7 +86,12 @@ impl TestCluster {
 
     /// Returns a worker that holds no cell.
     pub(crate) fn get_access_service(&self) -> Service {
-        self.world.get_service(WorkerAddress { satellite: SatelliteId(0), worker: 0 })
+        self.get_service(SatelliteId(0))
+    }
+
+    /// Returns the first worker of `satellite`.
+    pub(crate) fn get_service(&self, satellite: SatelliteId) -> Service {
+        self.world.get_service(WorkerAddress { satellite, worker: 0 })
     }
 
     /// Returns the holder of `cell`. A new cell is created on the next satellite in rotation.
@@ -174,6 +179,16 @@ impl TestCluster {
     /// Drops, or stops dropping, all calls between `satellite` and other satellites.
     pub(crate) fn set_reachable(&self, satellite: SatelliteId, is_reachable: bool) {
         self.world.get_satellite(satellite).is_reachable.set(is_reachable);
+    }
+
+    pub(crate) fn is_reachable(&self, satellite: SatelliteId) -> bool {
+        self.world.get_satellite(satellite).is_reachable.get()
+    }
+
+    /// Marks the slot of `satellite` as vacant on every worker.
+    pub(crate) fn retire_satellite(&self, satellite: SatelliteId) {
+        let slot = zimra_protocol::Slot { is_retired: true, ..Default::default() };
+        Arc::make_mut(&mut self.world.slots.borrow_mut()).merge_entries([(satellite, slot)]);
     }
 
     pub(crate) fn set_network_faults(&self, faults: NetworkFaults) {

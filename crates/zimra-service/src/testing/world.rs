@@ -90,6 +90,7 @@ pub(super) struct World {
     pub(super) refusal_probability: Cell<f64>,
     /// The error of every wall clock.
     pub(super) wall_offset_us: Cell<i64>,
+    pub(super) slots: RefCell<Arc<zimra_protocol::SlotTable>>,
     pub(super) random: RefCell<ChaCha8Rng>,
     config: Arc<ClusterConfig>,
     pub(super) schedule: Arc<Schedule>,
@@ -119,6 +120,7 @@ impl World {
             is_background_work_stalled: Cell::new(false),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
+            slots: RefCell::default(),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
             config: Arc::new(config),

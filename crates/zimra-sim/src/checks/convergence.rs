@@ -1,15 +1,14 @@
 //! The state that a cluster must reach by itself once faults and load have ended.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zimra_core::NodeCore;
-use zimra_protocol::{CellId, GroupId, SatelliteId, StateMachine, WorkerAddress};
+use zimra_protocol::{GroupId, SatelliteId, StateMachine, WorkerAddress};
 use zimra_replication::{GroupStatus, Role};
-use zimra_service::select_archive_shard;
 use zimra_social::outbox::DeliveryClass;
 
+use super::archive::check_archive_copies;
 use crate::cluster::Cluster;
 
 /// The gauges that are zero on a worker without clients.
@@ -18,9 +17,6 @@ const IDLE_GAUGES: [&str; 4] =
 
 /// The only task of a worker without replicas is the expiry of its post cache, every 20 s.
 const MIN_IDLE_SLEEP: Duration = Duration::from_secs(10);
-
-/// The cell and partition number in an archive key.
-const PARTITION_BYTES: Range<usize> = 2..10;
 
 /// Something that converges on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,53 +61,6 @@ pub(crate) fn check_redundancy(cluster: &Cluster) -> Result<(), String> {
         }
         Ok(())
     })
-}
-
-/// Checks that exactly the three holders of its shard have each archive entry, and the spare if the
-/// cell uses one. The values are equal unless a bit was flipped.
-pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
-    let archives = || cluster.satellites.iter().map(|(id, satellite)| (*id, &satellite.archive));
-    let stores = Vec::from_iter(archives().map(|(id, archive)| (id, archive.store.lock_entries())));
-    let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (satellite, entries) in &stores {
-        for (key, value) in entries.iter() {
-            copies.entry(key).or_default().insert(*satellite, value);
-        }
-    }
-    let spared_partitions = list_spared_partitions(cluster);
-    for (key, values) in copies {
-        let (key_text, schedule) = (key.escape_ascii(), &cluster.schedule);
-        let (fields, _) = key[PARTITION_BYTES].as_chunks();
-        let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
-        let shard = select_archive_shard(cell, number, schedule.get_archive_shard_count());
-        let mut expected = BTreeSet::from(schedule.get_archive_satellites(shard));
-        let spared_holder = spared_partitions.get(&(cell, number));
-        expected.extend(spared_holder.map(|index| schedule.get_archive_spare(shard, *index)));
-        if values.keys().ne(&expected) {
-            let actual = values.keys();
-            return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
-        }
-        if BTreeSet::from_iter(values.values()).len() > 1
-            && !archives().any(|(_, archive)| archive.corrupted_keys.contains(key))
-        {
-            return Err(format!("the copies of archive key {key_text} differ"));
-        }
-    }
-    Ok(())
-}
-
-/// Returns the index of the spared holder, by cell and partition number.
-fn list_spared_partitions(cluster: &Cluster) -> BTreeMap<(CellId, u32), u8> {
-    let mut partitions = BTreeMap::new();
-    for (_, core) in cluster.list_cores() {
-        for state in core.list_groups().into_iter().filter_map(|it| core.get_cell_state(it)) {
-            for (number, _) in state.streams.list_partitions() {
-                let spared_holder = state.streams.get_last_audit(number).spared_holder;
-                partitions.extend(spared_holder.map(|index| ((state.cell, number), index)));
-            }
-        }
-    }
-    partitions
 }
 
 fn collect_replicas(cluster: &Cluster) -> BTreeMap<GroupId, Replicas<'_>> {

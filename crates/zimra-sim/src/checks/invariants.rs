@@ -12,6 +12,7 @@ use zimra_protocol::api::{MessageContent, Response};
 use zimra_protocol::{CellId, GroupId, LeaseNumber, LogRecord, SatelliteId, StateMachine};
 use zimra_replication::Role;
 
+use super::archive::TrimmedBatches;
 use crate::cluster::{Cluster, Observation};
 
 const TAG_PREFIX: &str = "<write ";
@@ -35,6 +36,7 @@ pub(super) struct Invariants {
     synced_copies: FxHashMap<(CellId, WriteTag), BTreeSet<SatelliteId>>,
     holders: FxHashMap<(GroupId, LeaseNumber), SatelliteId>,
     active_groups: FxHashMap<CellId, GroupId>,
+    trimmed_batches: TrimmedBatches,
     state_hashes: FxHashMap<(GroupId, u64), u64>,
 }
 
@@ -54,9 +56,11 @@ impl Invariants {
                 Ok(())
             }
             Observation::Acknowledged(response) => self.check_durability(response),
-            Observation::Written { address, group, .. } => cluster
-                .find_core(*address)
-                .map_or(Ok(()), |core| self.check_replica(core, address.satellite, *group)),
+            Observation::Written { address, group, .. } => {
+                cluster.find_core(*address).map_or(Ok(()), |core| {
+                    self.check_replica(cluster, core, address.satellite, *group)
+                })
+            }
             Observation::Lease(..) => Ok(()),
         }
     }
@@ -93,6 +97,7 @@ impl Invariants {
 
     fn check_replica(
         &mut self,
+        cluster: &Cluster,
         core: &NodeCore,
         satellite: SatelliteId,
         group: GroupId,
@@ -103,6 +108,9 @@ impl Invariants {
         }
         let Some(state) = core.get_cell_state(group) else { return Ok(()) };
         check_unique(&mut self.active_groups, state.cell, group, "active groups")?;
+        if status.role == Role::Holder {
+            self.trimmed_batches.check_cell(cluster, &state)?;
+        }
         if status.commit_index.is_multiple_of(self.state_comparison_interval) {
             let chunks = state.take_checkpoint();
             let hash = chunks.fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash));

@@ -3,8 +3,10 @@
 //! - `zimra_history` checks clients' operations against the promises.
 //! - `responses` checks what that history omits: error codes, answer times and handles.
 //! - `invariants` checks disks and replicas after every event.
+//! - `archive` checks the archive stores against the holders that the cells record.
 //! - `convergence` checks the state that the cluster reaches after the faults.
 
+mod archive;
 mod convergence;
 mod cursors;
 mod invariants;
@@ -16,9 +18,8 @@ use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Password;
 use zimra_protocol::{CellId, GroupId, IdCipher, SatelliteId, Timestamp};
 
-pub(crate) use self::convergence::{
-    Subject, check_archive_copies, check_redundancy, list_unconverged,
-};
+pub(crate) use self::archive::{check_archive_copies, list_archived_partitions};
+pub(crate) use self::convergence::{Subject, check_redundancy, list_unconverged};
 use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;

@@ -13,6 +13,8 @@ pub(crate) struct SimulatedArchive {
     pub(crate) store: Arc<MemoryStore>,
     /// The keys whose values had a bit flipped. Only a read of such a value detects the damage.
     pub(crate) corrupted_keys: BTreeSet<Vec<u8>>,
+    /// The keys that the store had when it lost data.
+    pub(crate) lost_keys: BTreeSet<Vec<u8>>,
     backup: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -22,12 +24,23 @@ impl SimulatedArchive {
     }
 
     pub(crate) fn restore_backup(&mut self) {
+        self.record_loss();
         self.store.reset().expect("a reset in memory succeeds");
         self.store.lock_entries().clone_from(&self.backup);
     }
 
     pub(crate) fn clear(&mut self) {
+        self.record_loss();
         self.store.lock_entries().clear();
+    }
+
+    pub(crate) fn inject_read_failure(&mut self) {
+        self.record_loss();
+        self.store.inject_read_failure();
+    }
+
+    fn record_loss(&mut self) {
+        self.lost_keys.extend(self.store.lock_entries().keys().cloned());
     }
 
     pub(crate) fn corrupt_values(&mut self, random: &Random) {

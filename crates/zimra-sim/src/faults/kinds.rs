@@ -173,7 +173,7 @@ impl FaultKind {
             }
             Self::FailingRead => {
                 satellite.log.corrupt_batch(random);
-                satellite.archive.store.inject_read_failure();
+                satellite.archive.inject_read_failure();
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 //! The fault model allows any number of concurrent faults, except that a disk loses synced data
 //! only when everything that another disk lost has been repaired.
 
+mod archive_outages;
 mod kinds;
 mod retired_voters;
 mod steps;
@@ -12,11 +13,12 @@ use std::time::Duration;
 use strum::VariantArray;
 use zimra_protocol::SatelliteId;
 
+pub(crate) use self::archive_outages::{ArchiveOutage, replace_archive_holders};
 pub use self::kinds::FaultKind;
 pub(crate) use self::retired_voters::damage_retired_voters;
 pub use self::steps::Step;
 use self::steps::{Participants, StepDetector};
-use crate::checks::{check_archive_copies, check_redundancy};
+use crate::checks::{check_archive_copies, check_redundancy, list_archived_partitions};
 use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
 
@@ -170,7 +172,9 @@ fn resolve_target(
         }
         Target::Archive => {
             let shard = random.draw_number(0..parameters.config.archive_shard_count);
-            schedule.get_archive_satellites(shard)
+            let partitions = list_archived_partitions(&simulation.cluster.borrow());
+            let first_holders = schedule.get_archive_satellites(shard);
+            random.try_choose_item(&partitions).map_or(first_holders, |partition| partition.holders)
         }
     };
     random.try_choose_item(&candidates)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::assert_seeds_pass;
-use crate::{FaultKind, Step, Target, simulate_missed_retirement};
+use crate::{FaultKind, Step, Target, simulate_archive_healing, simulate_missed_retirement};
 
 #[test]
 fn r28_cell_exists_once_after_its_creator_dies_at_each_step() {
@@ -34,6 +34,13 @@ fn r28_cluster_stopped_mid_handoff_restarts_with_all_data() {
 #[test]
 fn voter_that_missed_its_retirement_revives_no_membership() {
     for report in (0..12).map(simulate_missed_retirement) {
+        assert!(report.violations.is_empty(), "{report}");
+    }
+}
+
+#[test]
+fn archive_holders_that_are_lost_stopped_or_cut_off_are_replaced_and_drop_their_copies() {
+    for report in (0..3).map(simulate_archive_healing) {
         assert!(report.violations.is_empty(), "{report}");
     }
 }

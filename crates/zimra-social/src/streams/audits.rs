@@ -12,11 +12,17 @@ pub struct Audit {
     pub period: u64,
     /// The next audit verifies the batches after this version.
     pub verified_version: u64,
-    /// The index of a holder that has failed every audit since the given period.
-    pub outage: Option<(u8, u64)>,
-    /// The index of the holder whose spare satellite has a copy. That never ends, because the copy
-    /// must keep receiving erasures.
-    pub spared_holder: Option<u8>,
+    /// Written only by version 0.5.0, whose checkpoints and commands must replay alike.
+    outage_v5: Option<(u8, u64)>,
+    /// Likewise.
+    spared_holder_v5: Option<u8>,
+}
+
+impl Audit {
+    /// Creates the record of the audit of `period`.
+    pub fn new(period: u64, verified_version: u64) -> Self {
+        Self { period, verified_version, ..Self::default() }
+    }
 }
 
 /// Replaces the last audit of a partition.
@@ -31,7 +37,8 @@ pub struct RecordAudit {
 impl Streams {
     pub(super) fn record_audit(&mut self, RecordAudit { partition, audit }: RecordAudit) {
         let last = self.audits.get_or_default(partition);
-        *last = Audit { spared_holder: last.spared_holder.or(audit.spared_holder), ..audit };
+        *last =
+            Audit { spared_holder_v5: last.spared_holder_v5.or(audit.spared_holder_v5), ..audit };
     }
 
     /// Returns the default if `partition` was never audited.

@@ -8,6 +8,7 @@
 mod audits;
 mod block;
 mod key;
+mod membership;
 mod partition;
 mod record;
 mod refusals;
@@ -25,9 +26,10 @@ use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 
 pub use audits::{Audit, RecordAudit};
 pub use key::{StreamId, StreamKey};
+pub use membership::{Candidate, Membership, RecordProbe, ReplaceHolder, TrimAcknowledgedBatch};
 pub use partition::{
     BatchPlan, Command, MAX_BATCH_RECORDS, Manifest, Outcome, Partition, RecordRange, SealBatch,
-    TrimBatch,
+    TrimBatch, get_seal_time,
 };
 pub use record::{Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
@@ -74,6 +76,7 @@ pub struct Streams {
     pub(crate) erasures: Table<RecordId, ()>,
     pub(crate) partitions: FlatTable<u32, Partition>,
     pub(crate) audits: FlatTable<u32, Audit>,
+    pub(crate) memberships: Table<u32, Membership>,
     pub(crate) refusals: Refusals,
     /// The numbers that were skipped. The cell checkpoints them apart from the streams.
     pub gaps: Gaps,
@@ -87,6 +90,7 @@ impl Streams {
             erasures: Table::default(),
             partitions: FlatTable::default(),
             audits: FlatTable::default(),
+            memberships: Table::default(),
             refusals: Refusals::default(),
             gaps: Gaps::default(),
         }

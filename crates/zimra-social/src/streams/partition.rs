@@ -11,7 +11,8 @@ use zimra_protocol::{Timestamp, codec};
 
 use super::tail::{Tail, Tails};
 use super::{
-    EvictReplyLists, Record, RecordAudit, RecordId, RecordRef, RestoreReplyList, StreamId, Streams,
+    EvictReplyLists, Record, RecordAudit, RecordId, RecordProbe, RecordRef, ReplaceHolder,
+    RestoreReplyList, StreamId, Streams, TrimAcknowledgedBatch,
 };
 use crate::{PREFETCH_BATCH_LENGTH, Shared, define_requests};
 
@@ -55,10 +56,15 @@ pub struct Manifest {
     pub erasures: Vec<RecordId>,
 }
 
+/// Like [`Manifest::get_seal_time`], for the batch with `version`.
+pub fn get_seal_time(version: u64) -> Timestamp {
+    Timestamp(version % (1 << VERSION_TIME_BITS))
+}
+
 impl Manifest {
     /// Returns the wall time of sealing, or a later time if the previous batch has one.
     pub fn get_seal_time(&self) -> Timestamp {
-        Timestamp(self.version % (1 << VERSION_TIME_BITS))
+        get_seal_time(self.version)
     }
 
     /// Returns the lowest version of a batch that follows the next forced recovery after `version`.
@@ -79,7 +85,7 @@ pub struct Partition {
     pub version: u64,
     /// The version of the last trimmed batch that had erasures.
     pub erasure_version: u64,
-    /// Whether one of the three archive holders, or a spare in use, has not confirmed `version`.
+    /// Whether one of the three archive holders has not confirmed `version`, or is to be replaced.
     pub is_under_replicated: bool,
     /// The size of the records that are still in the tail.
     pub tail_bytes: usize,
@@ -89,7 +95,7 @@ pub struct Partition {
 
 impl Partition {
     /// Returns the version of the sealed batch, or else that of the last trimmed one.
-    pub(crate) fn get_last_version(&self) -> u64 {
+    pub fn get_last_version(&self) -> u64 {
         self.sealed_batch.as_ref().map_or(self.version, |batch| batch.version)
     }
 
@@ -142,6 +148,9 @@ define_requests! {
         EvictReplyLists -> (),
         RestoreReplyList -> (),
         RecordAudit -> (),
+        TrimAcknowledgedBatch -> (),
+        RecordProbe -> (),
+        ReplaceHolder -> (),
     }
 }
 
@@ -263,6 +272,20 @@ impl Streams {
                 self.record_audit(command);
                 Outcome::RecordAudit(())
             }
+            Command::TrimAcknowledgedBatch(TrimAcknowledgedBatch { membership_number, trim }) => {
+                if membership_number == self.get_membership_number(trim.partition) {
+                    self.trim_batch(&trim, visit_last_record);
+                }
+                Outcome::TrimAcknowledgedBatch(())
+            }
+            Command::RecordProbe(command) => {
+                self.record_probe(command);
+                Outcome::RecordProbe(())
+            }
+            Command::ReplaceHolder(command) => {
+                self.replace_holder(&command);
+                Outcome::ReplaceHolder(())
+            }
         }
     }
 
@@ -280,12 +303,12 @@ impl Streams {
         command: &TrimBatch,
         mut visit_last_record: impl FnMut(StreamId, u64, &RecordRef),
     ) {
+        let is_degraded = self.is_degraded(command.partition);
         let Some(partition) = self.partitions.get_mut(&command.partition) else { return };
         let manifest = partition.sealed_batch.take_if(|batch| batch.version == command.version);
         if manifest.is_some() || partition.version == command.version {
             partition.version = command.version;
-            partition.is_under_replicated = command.is_under_replicated
-                || self.gaps.lost_batches.find_versions(command.partition).is_some();
+            partition.is_under_replicated = command.is_under_replicated || is_degraded;
         }
         let Some(manifest) = manifest else { return };
         for id in &manifest.erasures {

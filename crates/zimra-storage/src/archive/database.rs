@@ -2,7 +2,11 @@
 //!
 //! A batch is synced in the journal before it enters the memtable, where reads see it. A journal
 //! segment is deleted only after its batches are synced in a table.
+//!
+//! An empty value deletes its key. While an old tree exists it is stored as such, because a tombstone
+//! would uncover that tree's value.
 
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -28,6 +32,9 @@ const MAX_UNCOMPACTED_RUN_COUNT: usize = 128;
 
 /// The cache of values is emptied at this size.
 const MAX_CACHED_VALUE_COUNT: usize = 16_384;
+
+/// A compaction removes tombstones with their batch numbers, so a batch that deletes also writes this key.
+pub(super) const NUMBER_KEY: &[u8] = &[0];
 
 type ValueCache = FxHashMap<Vec<u8>, Option<Vec<u8>>>;
 
@@ -64,7 +71,7 @@ impl Database {
             has_gap |= batch.number > last_number + 1;
             if batch.number == last_number + 1 {
                 last_number = batch.number;
-                insert_batch(&tree, &batch);
+                insert_batch(&tree, &batch, old_tree.is_some());
             }
         };
         let (log, _) = SegmentLog::open(&directory.join("journal"), || false, replay_batch)?;
@@ -82,7 +89,12 @@ impl Database {
 
     pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Vec<u8>>> {
         let old_value = self.old_tree.as_ref().map_or(Ok(None), |old| old.tree.get(key, LATEST))?;
-        Ok(self.tree.get(key, LATEST)?.or(old_value).map(|value| value.to_vec()))
+        Ok(self
+            .tree
+            .get(key, LATEST)?
+            .or(old_value)
+            .filter(|it| !it.is_empty())
+            .map(|value| value.to_vec()))
     }
 
     pub(super) fn scan_range(
@@ -91,6 +103,10 @@ impl Database {
         last: &[u8],
         visit: &mut EntryVisitor<'_>,
     ) -> lsm_tree::Result<()> {
+        let mut visit = |key: &[u8], value: &[u8]| match value {
+            [] => ControlFlow::Continue(()),
+            _ => visit(key, value),
+        };
         let scan_tree =
             |tree: &AnyTree| tree.range(first..=last, LATEST, None).map(Guard::into_inner);
         let mut old_entries =
@@ -167,11 +183,11 @@ impl Database {
         }
         journal.log.write_batch(|| false)?;
         journal.last_number = batch.number;
-        insert_batch(&self.tree, &batch);
+        insert_batch(&self.tree, &batch, self.old_tree.is_some());
         let mut cached_values = self.lock_cached_values();
         for (key, value) in batch.entries {
             if let Some(cached_value) = cached_values.get_mut(key.as_slice()) {
-                *cached_value = Some(value.into_vec());
+                *cached_value = Some(value.into_vec()).filter(|it| !it.is_empty());
             }
         }
         Ok(())
@@ -250,20 +266,13 @@ impl Drop for Database {
     }
 }
 
-fn insert_batch(tree: &AnyTree, batch: &JournalBatch) {
+fn insert_batch(tree: &AnyTree, batch: &JournalBatch, has_old_tree: bool) {
     for (key, value) in &batch.entries {
-        tree.insert(key.as_slice(), value.as_slice(), batch.number);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn journal_batch_matches_its_golden_file() {
-        zimra_golden::Golden::default()
-            .add_type::<JournalBatch>("batch")
-            .assert_file("golden/archive_journal.txt");
+        if value.is_empty() && !has_old_tree && key.as_slice() != NUMBER_KEY {
+            tree.remove(key.as_slice(), batch.number);
+            tree.insert(NUMBER_KEY, [], batch.number);
+        } else {
+            tree.insert(key.as_slice(), value.as_slice(), batch.number);
+        }
     }
 }

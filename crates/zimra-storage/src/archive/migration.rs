@@ -30,9 +30,13 @@ struct Batch {
 pub(super) fn migrate_store(directory: &Path) -> Result<(), Failure> {
     let [keyspaces_directory, tree_directory] =
         [KEYSPACES_DIRECTORY, TREE_DIRECTORY].map(|name| directory.join(name));
-    let journal_paths = Vec::from_iter(list_numbered_paths(directory, ".jnl")?.map(|it| it.1));
+    let journal_paths = Vec::from_iter(
+        list_numbered_paths(directory, ".jnl")?.map(|it| it.1).filter(|it| !it.is_dir()),
+    );
     // Keyspace 0 holds fjall's own metadata.
-    if let Some((1.., keyspace_path)) = list_numbered_paths(&keyspaces_directory, "")?.next_back() {
+    if let Some((1.., keyspace_path)) =
+        list_numbered_paths(&keyspaces_directory, "")?.rfind(|it| it.1.is_dir())
+    {
         apply_journals(&keyspace_path, &journal_paths)?;
         fs::rename(&keyspace_path, &tree_directory).describe_error("rename", &keyspace_path)?;
         sync_parent(&tree_directory)?;
@@ -83,7 +87,8 @@ fn list_numbered_paths(
         let entry = entry.describe_error("list", directory)?;
         let name = entry.file_name();
         let number = name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse().ok());
-        paths.extend(number.map(|number: u64| (number, entry.path())));
+        let number = number.filter(|number: &u64| name == *format!("{number}{suffix}"));
+        paths.extend(number.map(|number| (number, entry.path())));
     }
     paths.sort();
     Ok(paths.into_iter())

@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use lsm_tree::{AbstractTree, AnyTree, Guard};
 
-use super::database::TREE_DIRECTORY;
+use super::database::{NUMBER_KEY, TREE_DIRECTORY};
 use super::error::Failure;
 use super::tables::{self, LATEST, TABLE_BYTES};
 use crate::directory::{remove_if_present, sync_parent};
@@ -80,7 +80,8 @@ impl OldTree {
         let (mut entries, mut size_bytes, mut last_key) = (Vec::new(), 0, None);
         for entry in self.tree.range((cursor.clone(), Bound::Unbounded), LATEST, None) {
             let (key, value) = entry.into_inner()?;
-            if !new_tree.contains_key(&key, LATEST)? {
+            let is_deleted = value.is_empty() && *key != *NUMBER_KEY;
+            if !is_deleted && !new_tree.contains_key(&key, LATEST)? {
                 entries.push((key.to_vec(), value.to_vec()));
             }
             size_bytes += (key.len() + value.len()) as u64;

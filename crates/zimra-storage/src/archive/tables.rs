@@ -30,6 +30,7 @@ const POINTER_FILE: &str = "current";
 /// of the last level, to which they move without being rewritten.
 pub(super) fn open_tables(directory: &Path, is_copy_target: bool) -> Result<AnyTree, Failure> {
     create_directory(directory)?;
+    delete_stray_entries(&directory.join(TABLES_DIRECTORY))?;
     // Without a pointer `lsm_tree` creates an empty tree, and never deletes the tables that it finds.
     let has_tables = fs::read_dir(directory.join(TABLES_DIRECTORY)).is_ok_and(|it| it.count() > 0);
     if has_tables || directory.join(POINTER_FILE).symlink_metadata().is_ok() {
@@ -53,6 +54,23 @@ pub(super) fn open_tables(directory: &Path, is_copy_target: bool) -> Result<AnyT
         .filter_block_pinning_policy(PinningPolicy::all(true))
         .index_block_pinning_policy(PinningPolicy::all(true));
     Ok(config.open()?)
+}
+
+/// `lsm_tree` takes a file with another name than a table's for damage, and panics at a directory.
+/// Such an entry may be a copy of a table, as a purge would delete too.
+fn delete_stray_entries(directory: &Path) -> Result<(), Failure> {
+    if !directory.is_dir() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(directory).describe_error("list", directory)? {
+        let path = entry.describe_error("list", directory)?.path();
+        let id = path.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok());
+        if path.is_dir() || id.is_none_or(|id| directory.join(id.to_string()) != path) {
+            tracing::warn!(path = %path.display(), "deleting an entry that is not a table");
+            remove_if_present(&path)?;
+        }
+    }
+    Ok(())
 }
 
 /// `lsm_tree` stores the number and checksum of its list of tables in `current`, but never verifies

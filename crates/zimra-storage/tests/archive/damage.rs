@@ -151,3 +151,19 @@ fn journal_without_the_tables_that_precede_it_is_corrupt() {
     fs::remove_dir_all(fixture.directory.join("tree")).unwrap();
     check_reset(&fixture);
 }
+
+#[test]
+fn stray_files_and_directories_are_no_damage() {
+    let mut fixture = Fixture::new();
+    fixture.write_value("flushed", "kept").unwrap();
+    fixture.fill_table(0);
+    fixture.write_value("recent", "secret").unwrap();
+    fixture.retention = crate::purge::SHORT_RETENTION;
+    fixture.restart_store();
+    crate::files::add_stray_entries(&fixture.directory);
+    assert_eq!(fixture.read_value("flushed"), Ok(Some("kept".into())));
+    assert_eq!(fixture.read_value("recent"), Ok(Some("secret".into())));
+    fixture.erase_value("recent");
+    crate::purge::wait_for_purge(&fixture);
+    assert_eq!(fixture.read_value("flushed"), Ok(Some("kept".into())));
+}

@@ -119,3 +119,12 @@ fn conversion_resumes_after_each_of_its_rename_and_delete_steps() {
         assert!(old_names.iter().all(|name| !get_path(name).exists()));
     }
 }
+
+#[test]
+fn old_store_with_stray_files_and_directories_opens_whole() {
+    let mut fixture = Fixture::new();
+    write_old_store(&fixture);
+    crate::files::add_stray_entries(&fixture.directory);
+    fixture.restart_store();
+    check_values(&fixture);
+}

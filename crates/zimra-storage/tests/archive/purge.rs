@@ -109,3 +109,21 @@ fn erasure_that_arrives_after_its_limit_is_purged_at_once() {
     fixture.get_store().write_batch(vec![("key".into(), "tombstone".into())], kind).unwrap();
     wait_for_purge(&fixture);
 }
+
+#[test]
+fn deleted_keys_leave_the_files_and_later_batches_survive_a_restart() {
+    let mut fixture = Fixture::new();
+    fixture.retention = SHORT_RETENTION;
+    fixture.restart_store();
+    fixture.write_value("kept", "public").unwrap();
+    fixture.write_value("secret key", "secret").unwrap();
+    assert!(fixture.get_store().get_cached(b"secret key").unwrap().is_some());
+    let deletion = vec![("secret key".into(), Vec::new())];
+    fixture.get_store().write_batch(deletion, WriteKind::Erasure).unwrap();
+    assert_eq!(fixture.get_store().get_cached(b"secret key"), Ok(None));
+    wait_for_purge(&fixture);
+    fixture.write_value("later", "public").unwrap();
+    fixture.restart_store();
+    let values = ["kept", "secret key", "later"].map(|key| fixture.read_value(key).unwrap());
+    assert_eq!(values, [Some("public".into()), None, Some("public".into())]);
+}

@@ -131,6 +131,9 @@ fn store_that_is_larger_than_the_free_space_is_purged_during_writes_and_restarts
         fixture.restart_store();
         assert!(measure_size(&fixture.directory) < initial_bytes + free_bytes);
         write_values(&fixture, &mut expected, (round as usize..11_000).step_by(499));
+        let keys = (round..11_000).step_by(701).map(|index| format!("{index:05}").into_bytes());
+        let deletions = keys.inspect(|key| _ = expected.remove(key)).map(|key| (key, Vec::new()));
+        fixture.get_store().write_batch(deletions.collect(), WriteKind::Update).unwrap();
         check_entries(&fixture, &expected);
         fixture.retention = SHORT_RETENTION;
         fixture.restart_store();

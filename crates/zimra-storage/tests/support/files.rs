@@ -1,7 +1,9 @@
 //! Inspection of a store's files, and damage to them.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -63,4 +65,26 @@ pub(crate) fn flip_bit(path: &Path, offset: usize) {
     let byte = fs::read(path).unwrap()[offset] ^ 1;
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&[byte], offset as u64).unwrap();
+}
+
+/// Adds to `directory`, and to each directory below it, what tools and operators leave behind.
+pub(crate) fn add_stray_entries(directory: &Path) {
+    let paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|it| it.unwrap().path()));
+    for path in paths {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if path.is_dir() {
+            add_stray_entries(&path);
+        } else {
+            for copy_name in [format!(".{name}.Xa3kZq"), format!("{name}.bak"), format!("0{name}")]
+            {
+                fs::write(directory.join(copy_name), "stray").unwrap();
+            }
+        }
+    }
+    for name in ["lost+found", "backup/tables", "77.jnl", "099"] {
+        fs::create_dir_all(directory.join(name)).unwrap();
+    }
+    for name in [&b"notes.txt"[..], b".DS_Store", b"backup/1", b"88", b"\xff\xfe"] {
+        fs::write(directory.join(OsStr::from_bytes(name)), "stray").unwrap();
+    }
 }

@@ -110,3 +110,18 @@ fn r9_any_damage_leaves_each_group_absent_or_as_it_was_at_one_common_time() {
     }
     assert!(lossy_run_count >= 20, "only {lossy_run_count} runs lost a record");
 }
+
+#[test]
+fn stray_files_and_directories_are_no_damage() {
+    let directory = tempdir().unwrap();
+    for (index, text) in ["first", "second", "third"].into_iter().enumerate() {
+        let mut log = TestLog::open(directory.path());
+        assert_eq!(log.get_replayed_contents().get(&GROUP).map_or(0, Vec::len), index);
+        assert_eq!(log.replay.discarded_bytes, 0);
+        log.commit_batch(vec![create_append(GROUP, text)]);
+        drop(log);
+        if index == 0 {
+            crate::files::add_stray_entries(directory.path());
+        }
+    }
+}

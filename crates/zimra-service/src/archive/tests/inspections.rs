@@ -36,10 +36,12 @@ fn audit_that_a_handoff_interrupts_is_repeated() {
     chat.archive_at_audit("first");
     // No tenure lasts until the call to the unreachable holder times out.
     chat.set_reachable_holders(&[1, 2]);
+    let get_period = || cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).period;
+    let period = get_period();
     chat.run_short_tenures(Duration::from_secs(660));
-    assert!(!chat.get_partition().is_under_replicated);
+    assert_eq!(get_period(), period);
     cluster.advance_time(Duration::from_secs(6));
-    assert!(chat.get_partition().is_under_replicated);
+    assert!(get_period() > period && chat.get_partition().is_under_replicated);
 }
 
 #[test]

@@ -497,8 +497,8 @@ fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
     cluster.advance_time(AUDIT_TIME);
     recover_cell();
     cluster.advance_time(AUDIT_TIME);
-    for holder in (PartitionId { cell, number: 1 }).list_holders(&service) {
-        let entries = cluster.get_archive_store(holder.satellite).lock_entries().clone();
+    for holder in (PartitionId { cell, number: 1 }).get_first_placement(&service).holders {
+        let entries = cluster.get_archive_store(holder).lock_entries().clone();
         let has_text = entries.values().any(|it| String::from_utf8_lossy(it).contains("secret"));
         assert!(!has_text, "a holder keeps the text");
     }
@@ -506,7 +506,6 @@ fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
 
 /// See journal/lost-batches-kept-their-text.md.
 #[test]
-#[should_panic(expected = "the holders keep the text")]
 fn text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders() {
     let cluster = create_cluster();
     cluster.set_old_rules(true);

@@ -1,6 +1,7 @@
 //! The archive as users see it, through sends, deletions and history pages.
 
 mod capacity;
+mod healing;
 mod inspections;
 mod lost_records;
 mod reconciliation;
@@ -52,8 +53,7 @@ impl<'a> Chat<'a> {
             panic!("expected a conversation")
         };
         let partition = PartitionId { cell: user.key.cell, number: 0 };
-        let holders =
-            partition.list_holders(&cluster.get_access_service()).map(|holder| holder.satellite);
+        let holders = partition.get_first_placement(&cluster.get_access_service()).holders;
         let chat = Self { cluster, user, conversation_id: conversation.conversation_id, holders };
         chat.move_lease();
         chat

@@ -147,73 +147,6 @@ fn batch_that_takes_longer_than_a_call_is_repaired_over_a_slow_link() {
 }
 
 #[test]
-fn shard_gets_a_third_copy_although_a_holder_never_returns() {
-    let cluster = create_cluster();
-    let chat = Chat::new(&cluster);
-    chat.archive_texts(&["first", "secret"]);
-    chat.set_reachable_holders(&[1, 2]);
-    cluster.advance_time(4 * AUDIT_TIME);
-    chat.delete_message(2).unwrap();
-    chat.archive_texts(&["third"]);
-    assert!(chat.get_partition().is_under_replicated, "the status must still name the outage");
-    (1..3).for_each(|index| chat.edit_store(index, Entries::clear));
-    cluster.advance_time(AUDIT_TIME);
-    assert_eq!(chat.read_history().as_deref(), Ok("first - third"));
-    let spare = PartitionId { cell: chat.user.key.cell, number: 0 }
-        .get_spare(&cluster.get_access_service(), 0);
-    let entries = cluster.get_archive_store(spare.satellite).lock_entries().clone();
-    assert!(chat.edit_store(1, |other| *other == entries), "the spare differs from a holder");
-}
-
-#[test]
-fn shard_gets_a_third_copy_whichever_of_three_hosts_is_lost() {
-    for lost_index in 0..3 {
-        let cluster = TestCluster::with_config(|config| {
-            config.archive_tail_age_s = 4;
-            config.hosts = (1..=3).map(|number| format!("127.0.0.{number}")).collect();
-        });
-        let chat = Chat::new(&cluster);
-        chat.archive_texts(&["first"]);
-        let schedule = cluster.get_access_service().schedule.clone();
-        let lost_host = schedule.get_host(chat.holders[lost_index]);
-        let (lost, running): (Vec<_>, Vec<_>) = (schedule.get_constellation().list_satellites())
-            .partition(|&satellite| schedule.get_host(satellite) == lost_host);
-        cluster.move_lease_to(chat.user.key.cell, running[0]);
-        lost.into_iter().for_each(|satellite| cluster.set_reachable(satellite, false));
-        cluster.advance_time(4 * AUDIT_TIME);
-        let has_copy = |it: &SatelliteId| !cluster.get_archive_store(*it).lock_entries().is_empty();
-        assert_eq!(running.into_iter().filter(has_copy).count(), 3);
-    }
-}
-
-#[test]
-fn unused_spare_with_a_corrupt_store_copies_nothing_after_the_probe_of_a_repair() {
-    let cluster = create_cluster();
-    let chat = Chat::new(&cluster);
-    chat.archive_texts(&["first"]);
-    let partition = PartitionId { cell: chat.user.key.cell, number: 0 };
-    let service = cluster.get_access_service();
-    let spare = partition.get_spare(&service, 0);
-    cluster.get_archive_store(spare.satellite).inject_read_failure();
-    let probe = crate::archive::calls::ReadRecords { partition, version: 0, ids: Vec::new() };
-    assert!(cluster.block_on(service.call_worker(spare, probe, Default::default())).is_err());
-    cluster.advance_time(REPAIR_TIME);
-    assert!(cluster.get_archive_store(spare.satellite).lock_entries().is_empty());
-}
-
-#[test]
-fn short_outages_of_holders_use_no_spare() {
-    let cluster = create_cluster();
-    let chat = Chat::new(&cluster);
-    chat.archive_texts(&["first"]);
-    for reachable in [[1, 2], [0, 2], [0, 1], [1, 2]] {
-        chat.set_reachable_holders(&reachable);
-        cluster.advance_time(AUDIT_TIME / 2);
-    }
-    assert_eq!(cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).spared_holder, None);
-}
-
-#[test]
 fn missed_batch_is_reported_although_a_status_request_spans_a_handoff() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
@@ -248,25 +181,4 @@ fn deletion_that_a_recovery_lost_reaches_the_holder_that_missed_it() {
     cluster.advance_time(AUDIT_TIME);
     assert_eq!((chat.count_copies("secret"), chat.count_copies("kept")), (0, 3));
     assert!(!chat.get_partition().is_under_replicated);
-}
-
-#[test]
-fn spare_receives_erasures_after_a_recovery_has_lost_its_assignment() {
-    let cluster = create_cluster();
-    let chat = Chat::new(&cluster);
-    chat.archive_texts(&["secret"]);
-    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
-    chat.set_reachable_holders(&[1, 2]);
-    cluster.advance_time(4 * AUDIT_TIME);
-    let spare = PartitionId { cell: chat.user.key.cell, number: 0 }
-        .get_spare(&cluster.get_access_service(), 0);
-    let store = cluster.get_archive_store(spare.satellite);
-    let has_text =
-        || store.lock_entries().values().any(|it| String::from_utf8_lossy(it).contains("secret"));
-    assert!(has_text());
-    chat.set_reachable_holders(&[0, 1, 2]);
-    recover_cell();
-    chat.delete_message(1).unwrap();
-    chat.archive_texts(&[]);
-    assert!(!has_text());
 }

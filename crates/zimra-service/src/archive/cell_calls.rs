@@ -1,0 +1,39 @@
+//! The archive's calls to the holder of a cell.
+
+use zimra_protocol::{CellId, Error};
+use zimra_social::define_requests;
+use zimra_social::streams::{RecordId, RecordProbe, ReplaceHolder};
+
+use super::obsolete_copies::{CheckCopy, CopyUse, check_copy};
+use super::reader::ArchiveRead;
+use crate::Service;
+
+define_requests! {
+    Archive: CellCall -> CellReply {
+        ArchiveRead -> Option<Vec<RecordId>>,
+        RecordProbe -> (),
+        ReplaceHolder -> (),
+        CheckCopy -> CopyUse,
+    }
+}
+
+pub(crate) async fn handle_cell_call(
+    service: &Service,
+    cell: CellId,
+    call: &CellCall,
+) -> Result<CellReply, Error> {
+    match call {
+        CellCall::ArchiveRead(read) => {
+            Ok(CellReply::ArchiveRead(read.list_pending_erasures(&*service.host.read_cell(cell)?)))
+        }
+        CellCall::RecordProbe(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::RecordProbe)
+        }
+        CellCall::ReplaceHolder(command) => {
+            service.propose_command(cell, command.clone()).await.map(CellReply::ReplaceHolder)
+        }
+        CellCall::CheckCopy(call) => {
+            Box::pin(check_copy(service, call)).await.map(CellReply::CheckCopy)
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The archive's stores, compared with the holders that the cells record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+use zimra_protocol::{CellId, SatelliteId};
+use zimra_replication::Role;
+use zimra_service::select_archive_shard;
+use zimra_social::CellState;
+
+use crate::cluster::Cluster;
+
+/// The cell and partition number in an archive key.
+const PARTITION_BYTES: Range<usize> = 2..10;
+
+/// A partition, as its cell records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ArchivedPartition {
+    pub(crate) cell: CellId,
+    pub(crate) number: u32,
+    pub(crate) version: u64,
+    pub(crate) holders: [SatelliteId; 3],
+}
+
+fn get_first_holders(cluster: &Cluster, cell: CellId, number: u32) -> [SatelliteId; 3] {
+    let shard = select_archive_shard(cell, number, cluster.schedule.get_archive_shard_count());
+    cluster.schedule.get_archive_satellites(shard)
+}
+
+fn list_cell_partitions(cluster: &Cluster, state: &CellState) -> Vec<ArchivedPartition> {
+    let partitions = state.streams.list_partitions().filter(|it| it.1.get_last_version() > 0);
+    Vec::from_iter(partitions.map(|(number, partition)| {
+        let holders = state.streams.find_membership(number).map(|it| it.holders);
+        let holders = holders.unwrap_or_else(|| get_first_holders(cluster, state.cell, number));
+        ArchivedPartition { cell: state.cell, number, version: partition.version, holders }
+    }))
+}
+
+/// Lists the partitions that have a batch, by the most recent replica of each cell.
+pub(crate) fn list_archived_partitions(cluster: &Cluster) -> Vec<ArchivedPartition> {
+    let mut replicas = Vec::new();
+    for (_, core) in cluster.list_cores() {
+        for group in core.list_groups() {
+            let (Some(state), Some(status)) =
+                (core.get_cell_state(group), core.get_group_status(group))
+            else {
+                continue;
+            };
+            let rank = (status.commit_index, status.role == Role::Holder);
+            replicas.push((rank, state.cell, list_cell_partitions(cluster, &state)));
+        }
+    }
+    replicas.sort_by_key(|replica| replica.0);
+    let cells = BTreeMap::from_iter(replicas.into_iter().map(|(_, cell, it)| (cell, it)));
+    cells.into_values().flatten().collect()
+}
+
+impl ArchivedPartition {
+    /// Returns the key of the manifest of the partition's version.
+    fn build_key(&self) -> Vec<u8> {
+        let (cell, number) = (self.cell.0.to_be_bytes(), self.number.to_be_bytes());
+        [&[1, b'm'][..], &cell, &number, &self.version.to_be_bytes()].concat()
+    }
+
+    fn is_stored_on(&self, cluster: &Cluster, satellite: SatelliteId) -> bool {
+        cluster.satellites[&satellite].archive.store.lock_entries().contains_key(&self.build_key())
+    }
+
+    /// Checks that the holders are in three planes, and on as many hosts as possible.
+    fn check_spread(&self, cluster: &Cluster) -> Result<(), String> {
+        let schedule = &cluster.schedule;
+        let planes =
+            BTreeSet::from(self.holders.map(|it| schedule.get_constellation().get_plane(it)));
+        let hosts = BTreeSet::from(self.holders.map(|it| schedule.get_host(it)));
+        if planes.len() < 3 || hosts.len() < cluster.config.hosts.len().min(3) {
+            return Err(format!("{self:?} is in the planes {planes:?}, on the hosts {hosts:?}"));
+        }
+        Ok(())
+    }
+}
+
+/// Checks that exactly the three recorded holders have each archive entry. The values are equal
+/// unless a bit was flipped.
+pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
+    let mut holders = BTreeMap::new();
+    for partition in list_archived_partitions(cluster) {
+        partition.check_spread(cluster)?;
+        let is_stored = |holder: &SatelliteId| partition.is_stored_on(cluster, *holder);
+        if partition.version > 0 && !partition.holders.iter().all(is_stored) {
+            return Err(format!("a holder of {partition:?} lacks its version"));
+        }
+        holders.insert((partition.cell, partition.number), partition.holders);
+    }
+    let archives = || cluster.satellites.iter().map(|(id, satellite)| (*id, &satellite.archive));
+    let stores = Vec::from_iter(archives().map(|(id, archive)| (id, archive.store.lock_entries())));
+    let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (satellite, entries) in &stores {
+        for (key, value) in entries.iter() {
+            copies.entry(key).or_default().insert(*satellite, value);
+        }
+    }
+    for (key, values) in copies {
+        let key_text = key.escape_ascii();
+        let (fields, _) = key[PARTITION_BYTES].as_chunks();
+        let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
+        let expected = holders.get(&(cell, number)).copied();
+        let expected =
+            BTreeSet::from(expected.unwrap_or_else(|| get_first_holders(cluster, cell, number)));
+        if values.keys().ne(&expected) {
+            let actual = values.keys();
+            return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
+        }
+        if BTreeSet::from_iter(values.values()).len() > 1
+            && !archives().any(|(_, archive)| archive.corrupted_keys.contains(key))
+        {
+            return Err(format!("the copies of archive key {key_text} differ"));
+        }
+    }
+    Ok(())
+}
+
+/// The invariant that two current holders have every trimmed batch.
+#[derive(Default)]
+pub(super) struct TrimmedBatches {
+    checked: FxHashSet<ArchivedPartition>,
+}
+
+impl TrimmedBatches {
+    /// Checks each version and set of holders when a cell's holder first has it. A copy that a fault
+    /// has destroyed counts.
+    pub(super) fn check_cell(
+        &mut self,
+        cluster: &Cluster,
+        state: &CellState,
+    ) -> Result<(), String> {
+        for partition in list_cell_partitions(cluster, state) {
+            if partition.version == 0 || !self.checked.insert(partition) {
+                continue;
+            }
+            let copies = partition.holders.into_iter().filter(|&holder| {
+                partition.is_stored_on(cluster, holder)
+                    || cluster.satellites[&holder]
+                        .archive
+                        .lost_keys
+                        .contains(&partition.build_key())
+            });
+            let copies = Vec::from_iter(copies);
+            if copies.len() < 2 {
+                return Err(format!("the trimmed batch of {partition:?} is only on {copies:?}"));
+            }
+        }
+        Ok(())
+    }
+}
