@@ -15,7 +15,7 @@ The first version wrote tombstones. The newest chunk of a number wins, so after 
 **Partitions that were lost whole** kept their text after that fix, because the cell did not know them. The skipped account indexes span about 31 partitions, and sending each a
 batch would make the cell audit them for good. So the recovery records them as unknown, and the cell asks their holders until all three have answered. Only one that a holder has gets the batch.
 
-**Open.** Text stays in batches that 0.4.0 had already abandoned, and `text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders` is expected to fail. No fix was built. Their manifests no longer
-name their chunks, so it needs a scan of the partition. By reading, a cell that 0.4.0 recovered twice may still read such chunks, so erasing all of them could lose records.
+**Batches that 0.4.0 had abandoned** have manifests that no longer name their chunks, so a holder scans a recovered cell's partition for them. A cell that 0.4.0 recovered twice may still read
+such chunks. The scan therefore empties only those of batches that the current version does not descend from. `text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders` failed without it.
 
 **Tests.** `text_of_batches_that_a_recovery_lost_leaves_the_holders` and `text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders` failed without their fixes.

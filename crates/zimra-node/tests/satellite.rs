@@ -30,7 +30,7 @@ impl TestSatellite {
             !NodeCore::is_needed_at_start(
                 &cluster,
                 &schedule,
-                WorkerAddress { satellite, worker: 0 },
+                WorkerAddress { satellite, worker: 1 },
             )
         };
         let id = cluster.constellation.list_satellites().find(is_idle).unwrap();
@@ -111,10 +111,11 @@ async fn worker_starts_at_its_first_connection_and_status_sums_the_running_ones(
     );
     let status = satellite.get_status().await;
     assert!(status.is_draining && status.metrics["private_memory_bytes"] > 0);
-    assert_eq!(status.metrics.get("workers"), None);
+    // The first worker watches the archive store from the start.
+    assert_eq!(status.metrics["workers"], 1);
 
     let (connector, mut connections) = (satellite.create_connector(Role::Terminal), Vec::new());
-    for (worker, expected_worker_count) in [(1, 1), (1, 1), (0, 2)] {
+    for (worker, expected_worker_count) in [(0, 1), (1, 2), (1, 2)] {
         let address = WorkerAddress { satellite: satellite.id, worker };
         let mut connection = connector.connect_terminal(address, Location::LAGOS).await.unwrap();
         connection.send(&ClientFrame::Ping).unwrap();
