@@ -57,6 +57,7 @@ impl Status<'_> {
             outbox_age_ms: 0,
             registered_cells: Vec::new(),
             is_registration_pending: false,
+            archive_holders: Vec::new(),
         })
     }
 

@@ -114,6 +114,7 @@ pub(super) fn list_faults(satellites: &[SatelliteStatus]) -> Vec<SatelliteFault>
 /// Lists each shard with each set of holders that a cell names, by its most recent replica.
 fn list_used_holders(reports: &Reports) -> BTreeSet<(u16, [SatelliteId; 3])> {
     let mut replicas = Vec::from_iter(reports.values().flatten().flat_map(|it| &it.replicas));
+    replicas.retain(|replica| !replica.archive_holders.is_empty());
     replicas.sort_by_key(|replica| (replica.is_serving, replica.last_position));
     let by_group =
         BTreeMap::from_iter(replicas.into_iter().map(|it| (it.group, &it.archive_holders)));

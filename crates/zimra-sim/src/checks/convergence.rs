@@ -1,6 +1,6 @@
 //! The state that a cluster must reach by itself once faults and load have ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zimra_core::NodeCore;
