@@ -152,10 +152,19 @@ pub(crate) struct Reservation<'a> {
     size_bytes: usize,
 }
 
+impl Reservation<'_> {
+    /// Releases all but `max_bytes`.
+    pub(crate) fn limit_size(&mut self, max_bytes: usize) {
+        let excess_bytes = self.size_bytes.saturating_sub(max_bytes);
+        self.size_bytes -= excess_bytes;
+        let mut state = self.window.0.state.borrow_mut();
+        state.release_bytes(self.account, |usage| usage.reserved_bytes -= excess_bytes);
+    }
+}
+
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        let mut state = self.window.0.state.borrow_mut();
-        state.release_bytes(self.account, |usage| usage.reserved_bytes -= self.size_bytes);
+        self.limit_size(0);
     }
 }
 

@@ -4,7 +4,7 @@ use zimra_golden::Golden;
 use zimra_protocol::CellId;
 
 use crate::checkpoint::Checkpoint;
-use crate::messaging::{Content, OldChanges, PreviewFields, StreamPass};
+use crate::messaging::{Content, OldChanges, PreviewFields, StreamPass, StreamPassV1};
 use crate::outbox_series::DeferredTopic;
 use crate::publishing::PostContent;
 use crate::streams::{EvictedHeader, Record, WriteResult};
@@ -36,7 +36,8 @@ fn payloads_match_their_golden_file() {
         .add_type::<Content>("message")
         .add_type::<PostContent>("post")
         .add_type::<OldChanges>("changes")
-        .add_type::<StreamPass>("stream_pass")
+        .add_type::<StreamPassV1>("stream_pass")
+        .add_type::<StreamPass>("stream_pass_v2")
         .add_type::<Vec<DeferredTopic>>("topic_chunk")
         .add_type::<EvictedHeader>("reply_list_header")
         .add_type::<WriteResult>("result")

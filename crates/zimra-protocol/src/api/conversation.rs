@@ -168,3 +168,14 @@ pub enum EventBody {
     /// The account joined a conversation, or the message `deleted_sequence` was deleted.
     Conversation { conversation_id: ConversationId, deleted_sequence: Option<u64> },
 }
+
+impl EventBody {
+    /// Returns the conversation that the event is about.
+    pub fn get_conversation_id(&self) -> ConversationId {
+        match *self {
+            Self::Message(Message { conversation_id, .. })
+            | Self::Read { conversation_id, .. }
+            | Self::Conversation { conversation_id, .. } => conversation_id,
+        }
+    }
+}

@@ -2,11 +2,13 @@
 //! from a cursor of any age, while a handoff carries only a few entries of each account.
 
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use zimra_protocol::{AccountKey, Error, ErrorCode, codec};
 use zimra_social::messaging::{Change, OldChanges};
 use zimra_social::streams::StreamKey;
 
+use super::backlog_cache::{ChangesRecord, cache_changes};
 use crate::Service;
 
 /// The records that one round trip of a search reads.
@@ -32,7 +34,7 @@ pub(super) async fn read_changes(
             state.streams.get_last_sequence(StreamKey::Changes(owner))
         };
         let previous_position = position;
-        for old_changes in search_records(service, owner, position, last_sequence).await? {
+        for (_, old_changes) in search_records(service, owner, position, last_sequence).await? {
             changes.extend(old_changes.list_changes(owner, position).take_while(is_requested));
             position = changes.last().map_or(position, |change| change.position);
         }
@@ -43,14 +45,27 @@ pub(super) async fn read_changes(
     Ok(changes)
 }
 
-/// Returns consecutive records that include the first one to end after `position`, and its successors.
+/// Returns consecutive records that include the first one to end after `position`.
 async fn search_records(
     service: &Service,
     owner: AccountKey,
     position: u64,
     last_sequence: u64,
-) -> Result<Vec<OldChanges>, Error> {
+) -> Result<Vec<ChangesRecord>, Error> {
     let (mut first, mut last) = (1, last_sequence);
+    let [earlier, later] = service.messaging.backlog_cache.find_changes(owner, position);
+    if let Some((sequence, changes)) = later {
+        if changes.list_changes(owner, position).next().is_some() {
+            return Ok(vec![(sequence, changes)]);
+        }
+        last = sequence;
+    }
+    if let Some((sequence, changes)) = earlier {
+        first = sequence + 1;
+        if changes.get_last_position() == position {
+            last = first;
+        }
+    }
     while first + SAMPLE_COUNT < last {
         let samples = (first..last).step_by((last - first).div_ceil(SAMPLE_COUNT) as usize);
         for (sequence, changes) in read_records(service, owner, samples.map(|it| it..=it)).await? {
@@ -63,7 +78,10 @@ async fn search_records(
         }
     }
     let records = read_records(service, owner, [first..=last.max(first) + SAMPLE_COUNT]).await?;
-    Ok(records.into_iter().filter_map(|(_, changes)| changes).collect())
+    let records = records.into_iter().filter_map(|(sequence, it)| Some((sequence, Rc::new(it?))));
+    let records = Vec::from_iter(records);
+    cache_changes(service, owner, &records);
+    Ok(records)
 }
 
 /// A record has no changes if the archive has lost it.

@@ -16,6 +16,7 @@ use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass, is
 use zimra_social::streams::Record;
 
 use super::Membership;
+use super::batch_limit::{BatchLimit, MAX_PAGE_COUNT};
 use super::change_archive::read_changes;
 use super::intents::resolve_reachable_sends;
 use super::lists::encrypt_cursor;
@@ -24,12 +25,10 @@ use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
 use super::stream_passes::{read_pass, store_pass};
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
+use super::stream_turns::{BatchShares, plan_turn};
 use crate::Service;
 use crate::accounts::check_session;
 
-pub(super) const MAX_BATCH_POSITIONS: usize = 200;
-/// A batch ends with the event that reaches this size, so a stream that is not read holds little.
-pub(super) const MAX_BATCH_BYTES: usize = 32 * 1024;
 /// A first batch waits this long for the archive, so that its stream opens within a call's timeout.
 const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
 
@@ -40,8 +39,7 @@ pub(super) struct Subscription {
     pub(super) token_hash: TokenHash,
     /// A [`StreamPosition`]. `None` stands for the end of the log.
     pub(super) position: Option<u64>,
-    /// The most positions that the next batch covers, and so the most records that it fetches.
-    pub(super) batch_length: usize,
+    pub(super) limit: BatchLimit,
 }
 
 /// The events that follow a subscription's position, and the position after them.
@@ -53,12 +51,15 @@ pub struct EventBatch {
     pub(super) has_deferred_events: bool,
     /// Whether the batch ended early, such as at its length or size, so that more events follow.
     pub(super) is_full: bool,
+    /// The time that a holder took to answer a poll that did not wait. Otherwise zero.
+    pub(super) read_duration: Duration,
 }
 
 impl EventBatch {
     /// Returns a batch without events, after which the stream continues at once from `position`.
     fn from_position(StreamPosition(position): StreamPosition) -> Self {
-        Self { events: Vec::new(), position, has_deferred_events: false, is_full: true }
+        let (events, read_duration) = (Vec::new(), Duration::ZERO);
+        Self { events, position, has_deferred_events: false, is_full: true, read_duration }
     }
 }
 
@@ -72,6 +73,8 @@ enum Missing {
     Records(MissingRecords),
     /// No cursor can describe the next event until this is stored.
     Pass(StreamPosition, StreamPass),
+    /// The stream should continue with this pass after the batch.
+    Turn(EventBatch, StreamPass),
 }
 
 /// What has been fetched for a batch.
@@ -140,7 +143,7 @@ pub(super) async fn read_batch(
                 if let Some(position) = subscription.position.filter(|_| is_first) {
                     return Ok(EventBatch::from_position(StreamPosition(position)));
                 }
-                Box::pin(fetch_pages(service, reader, missing, &mut fetched)).await?;
+                Box::pin(fetch_pages(service, subscription, missing, &mut fetched)).await?;
                 if let Some(position) = subscription.position
                     && fetched.pages.values().any(|it| matches!(it.0, ListedPage::Unreachable))
                 {
@@ -153,6 +156,14 @@ pub(super) async fn read_batch(
                     EventBatch { has_deferred_events: true, is_full: false, ..batch };
                 let position = Box::pin(store_pass(service, reader, pass)).await?;
                 return Ok(position.map_or(waiting_batch, EventBatch::from_position));
+            }
+            Err(Missing::Turn(batch, pass)) => {
+                // Both positions describe the same events, so a failure only postpones the turn.
+                let start = Box::pin(store_pass(service, reader, pass)).await.ok().flatten();
+                return Ok(EventBatch {
+                    position: start.map_or(batch.position, |it| it.0),
+                    ..batch
+                });
             }
         }
     }
@@ -173,14 +184,17 @@ fn probe_later_cells(
 
 async fn fetch_pages(
     service: &Service,
-    reader: AccountKey,
+    subscription: &Subscription,
     missing: MissingRecords,
     fetched: &mut Fetched,
 ) -> Result<(), Error> {
+    let reader = subscription.session.account;
+    let record_count: usize = missing.values().map(Vec::len).sum();
     let queries = Vec::from_iter(missing.iter().map(|(&conversation, sequences)| {
         let query =
             PageQuery::new(conversation, MessageRange::After(sequences[0] - 1), sequences.len());
-        PageQuery { max_bytes: Some(MAX_BATCH_BYTES), ..query }
+        let max_bytes = (subscription.limit.size_bytes * sequences.len()).div_ceil(record_count);
+        PageQuery { max_bytes: Some(max_bytes), ..query }
     }));
     for &conversation in missing.keys() {
         let state = service.host.read_cell(reader.cell)?;
@@ -213,19 +227,27 @@ fn build_batch(
     let (inboxes, cache) = (&state.messaging.inboxes, service.messaging.record_cache.borrow());
     let start =
         StreamPosition(subscription.position.unwrap_or_else(|| inboxes.get_last_position(reader)));
+    let pass = fetched.pass.as_ref();
+    let round_end = pass.and_then(StreamPass::get_round_end).unwrap_or(u64::MAX);
+    if let Some(pass) = pass.filter(|_| start.get_last() >= round_end) {
+        return Ok(Err(Missing::Pass(
+            start,
+            pass.clone().advance_to(start.get_last()).end_round(),
+        )));
+    }
     let changes: &mut dyn Iterator<Item = Change> =
         match (inboxes.list_changes(reader, start.get_complete()), &fetched.changes) {
             (Ok(changes), _) => &mut { changes },
             (Err(_), Some(changes)) => &mut changes.iter().copied(),
             (Err(_), None) => return Ok(Err(Missing::Changes(start))),
         };
-    let mut changes: SmallVec<[_; 4]> = start
-        .select_undelivered(changes)
-        .take_while(|it| it.position <= start.get_last() + MAX_DISTANCE)
-        .collect();
-    let (pass, end) = (fetched.pass.as_ref(), changes.last().map(|change| change.position));
+    let max_end = (start.get_last() + MAX_DISTANCE).min(round_end);
+    let mut changes: SmallVec<[_; 4]> =
+        start.select_undelivered(changes).take_while(|it| it.position <= max_end).collect();
+    let end = changes.last().map(|change| change.position);
+    let may_have_later_changes = end == Some(max_end);
     if let Some(pass) = pass {
-        changes.retain(|change| pass.contains_change(change));
+        changes.retain(|change| pass.contains_change(change.conversation, change.position));
         if let Some(position) =
             end.filter(|_| changes.is_empty()).and_then(|end| advance_pass(start, pass, end))
         {
@@ -234,14 +256,18 @@ fn build_batch(
         changes.insert_from_slice(0, &pass.deferred);
     }
     let find_record = |change| find_record(&state, &cache, fetched, reader, change);
-    let (batch, mut missing) =
+    let (mut batch, mut missing) =
         build_events(service, subscription, (start, pass), &changes, find_record)?;
     if batch.position != start.0 {
-        return Ok(Ok(batch));
+        batch.is_full |= may_have_later_changes || !missing.is_empty();
+        return Ok(match find_turn(service, &state, reader, (start, pass), &batch) {
+            Some(next_pass) => Err(Missing::Turn(batch, next_pass)),
+            None => Ok(batch),
+        });
     }
     let mut first_changes = BTreeMap::new();
     for &change in &changes {
-        first_changes.entry(change.conversation.get_home_cell()).or_insert(change);
+        first_changes.entry(change.get_cell()).or_insert(change);
     }
     let is_deferred = |change| matches!(find_record(change), Lookup::Unreachable);
     if !missing.is_empty() {
@@ -249,18 +275,45 @@ fn build_batch(
         let deferred_count = first_changes.values().filter(|&&it| is_deferred(it)).count();
         let others =
             first_changes.values().filter(|&&it| matches!(find_record(it), Lookup::Missing));
-        for change in others.take(deferred_count * subscription.batch_length) {
+        for change in others.take(deferred_count * subscription.limit.length.min(MAX_PAGE_COUNT)) {
             missing.entry(change.conversation).or_insert_with(|| vec![change.sequence]);
         }
         return Ok(Err(Missing::Records(missing)));
     }
-    let may_have_later_changes = end == Some(start.get_last() + MAX_DISTANCE);
     if !may_have_later_changes && first_changes.values().copied().all(is_deferred) {
         return Ok(Ok(batch));
     }
-    let pass = pass.cloned().unwrap_or_default();
-    let next_pass = pass.build_next(start.get_last(), first_changes.into_values(), is_deferred);
-    Ok(Err(Missing::Pass(start, next_pass)))
+    let first_changes = first_changes.values().copied();
+    let pass = match pass {
+        Some(pass) => pass.clone().advance_to(start.get_last()),
+        None => StreamPass::new(start.get_last(), first_changes.clone()),
+    };
+    let deferred = first_changes.filter(|&change| is_deferred(change)).collect();
+    Ok(Err(Missing::Pass(start, pass.defer_cells(deferred))))
+}
+
+/// Returns the pass that should follow `batch`, if conversations must yield.
+fn find_turn(
+    service: &Service,
+    state: &CellState,
+    reader: AccountKey,
+    (start, pass): (StreamPosition, Option<&StreamPass>),
+    batch: &EventBatch,
+) -> Option<StreamPass> {
+    let end = StreamPosition(batch.position);
+    let position = end.get_last();
+    // A cursor names deferred cells itself only within `MAX_DISTANCE`.
+    if !batch.is_full || end.get_complete() < position {
+        return None;
+    }
+    let pass = pass.cloned().unwrap_or_default().advance_to(position);
+    let mut shares = BatchShares::new();
+    for Event { body, .. } in &batch.events {
+        let conversation =
+            service.shared.cipher.decrypt_conversation(body.get_conversation_id())?;
+        *shares.entry(conversation).or_default() += codec::measure_size(body) as u64;
+    }
+    plan_turn(state, reader, (pass, position), &shares, position - start.get_complete())
 }
 
 /// Describes a stream that has continued `pass` from `start` to `position`.
@@ -286,13 +339,14 @@ fn build_events(
     let (caller, mut handled_count, mut size_bytes) = (subscription.session.account, 0, 0);
     let mut is_full = false;
     for (index, &change) in changes.iter().enumerate() {
-        let (conversation, cell) = (change.conversation, change.conversation.get_home_cell());
-        if deferred.iter().any(|first| first.conversation.get_home_cell() == cell) {
+        let conversation = change.conversation;
+        if deferred.iter().any(|first| first.get_cell() == change.get_cell()) {
             continue;
         }
         handled_count += 1;
-        is_full = handled_count - deferred.len() > subscription.batch_length
-            || size_bytes >= MAX_BATCH_BYTES;
+        is_full = handled_count - deferred.len() > subscription.limit.length
+            || size_bytes >= subscription.limit.size_bytes
+            || missing.len() >= MAX_PAGE_COUNT;
         match find_record(change) {
             _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
@@ -322,8 +376,8 @@ fn build_events(
             }
         }
     }
-    let has_deferred_events = !deferred.is_empty();
-    Ok((EventBatch { events, position: position.0, has_deferred_events, is_full }, missing))
+    let (has_deferred_events, empty) = (!deferred.is_empty(), EventBatch::from_position(position));
+    Ok((EventBatch { events, has_deferred_events, is_full, ..empty }, missing))
 }
 
 /// Looks for a copy of the record that reflects every deletion that `reader` may have seen before this

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token, codec};
-
-use super::event_batch::{
-    EventBatch, MAX_BATCH_BYTES, MAX_BATCH_POSITIONS, Subscription, read_batch, read_first_batch,
+use zimra_protocol::api::{Event, ServerFrame};
+use zimra_protocol::{
+    AccountKey, Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token, codec,
 };
+
+use super::batch_limit::{BatchLimit, FRAME_BYTES, TARGET_DURATION};
+use super::event_batch::{EventBatch, Subscription, read_batch, read_first_batch};
 use super::lists::encrypt_cursor;
 use crate::accounts::decrypt_session;
 use crate::steps::{STEP_BYTES, STEP_INTERVAL};
@@ -30,10 +31,6 @@ const POLL_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 /// Within those durations, a worker's polls expire at least this far apart. Polls of one second from
 /// all streams of a large cell would saturate its holder, and so keep the clients from returning.
 const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
-/// The length of a batch, unless the previous one was full. Only a longer one reserves its size.
-const LIVE_BATCH_LENGTH: usize = 16;
-/// Fills a batch with the largest records.
-const MIN_BATCH_LENGTH: usize = 4;
 
 /// The fields of a [`zimra_protocol::api::ClientFrame::Subscribe`].
 #[derive(Clone, Copy)]
@@ -66,6 +63,10 @@ impl PollEvents {
         let mut options = CallOptions { handler_time: self.duration, ..CallOptions::default() };
         if self.may_wait() {
             options.timeout = self.duration + POLL_TIMEOUT_MARGIN;
+        } else if self.subscription.limit.size_bytes > FRAME_BYTES {
+            // The holder's fetch and the reply may each take that long.
+            options.handler_time = TARGET_DURATION;
+            options.timeout += TARGET_DURATION;
         }
         options
     }
@@ -112,48 +113,132 @@ async fn run_stream(
     let position = since
         .map(|cursor| decrypt_cursor(service, CursorKind::Inbox, account, cursor, "since"))
         .transpose()?;
-    let (token_hash, batch_length) = (token.hash_secret(), LIVE_BATCH_LENGTH);
-    let subscription = Subscription { session, token_hash, position, batch_length };
+    let (token_hash, mut limit) = (token.hash_secret(), BatchLimit::LIVE);
+    let subscription = Subscription { session, token_hash, position, limit };
     let mut poll =
         PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
+    let sink = FrameSink { service, window, id, account };
     loop {
-        let batch_length = poll.subscription.batch_length;
-        let reservation = if batch_length > LIVE_BATCH_LENGTH {
-            Some(window.reserve_items(account, batch_length).await)
-        } else {
-            None
-        };
-        let EventBatch { events, position, is_full, .. } =
-            match wait_for_batch(service, &poll).await {
-                Err(error) if error.code == ErrorCode::NotHolder => {
-                    service.messaging.remote_poll_count.update(|count| count + 1);
-                    if poll.may_wait() {
-                        let now = service.host.get_time().monotonic;
-                        poll.duration = service.messaging.poll_schedule.reserve_duration(now);
-                    }
-                    Box::pin(poll_holder(service, &poll)).await?
+        let (position, is_full) = if poll.is_first || poll.may_wait() {
+            let EventBatch { events, position, is_full, .. } =
+                poll_batch(service, &mut poll).await?;
+            if !events.is_empty() || poll.is_first {
+                if is_full {
+                    limit = limit.adapt(events.len(), codec::measure_size(&events), Duration::ZERO);
                 }
-                result => result?,
-            };
-        drop(reservation);
-        let (event_count, size_bytes) = (events.len(), codec::measure_size(&events));
-        if event_count > 0 || poll.is_first {
-            service.messaging.event_count.update(|count| count + event_count as u64);
-            let cursor = encrypt_cursor(service, account, position);
-            let account_id = poll.is_first.then(|| service.shared.cipher.encrypt_account(account));
-            let frame = ServerFrame::Events { id, events, cursor, account_id };
-            window.send_frame(account, frame, size_bytes).await;
-        }
+                let cursor = encrypt_cursor(service, account, position);
+                sink.send_frame(events, cursor, poll.is_first, is_full).await;
+            }
+            (position, is_full)
+        } else {
+            Box::pin(deliver_backlog(sink, &mut poll, &mut limit)).await?
+        };
         (poll.subscription.position, poll.is_first) = (Some(position), false);
-        poll.subscription.batch_length = LIVE_BATCH_LENGTH;
-        poll.duration = if is_full { Duration::ZERO } else { MIN_POLL_DURATION };
-        if is_full && event_count > 0 {
-            // The next records probably have the size of these.
-            let length = MAX_BATCH_BYTES * event_count / size_bytes;
-            poll.subscription.batch_length = length.clamp(MIN_BATCH_LENGTH, MAX_BATCH_POSITIONS);
+        (poll.subscription.limit, poll.duration) = match is_full {
+            true => (limit, Duration::ZERO),
+            false => (BatchLimit::LIVE, MIN_POLL_DURATION),
+        };
+    }
+}
+
+/// Delivers one batch of a stream that is behind, and adapts `limit`. Returns the position after its
+/// events, and whether more follow.
+async fn deliver_backlog(
+    sink: FrameSink<'_>,
+    poll: &mut PollEvents,
+    limit: &mut BatchLimit,
+) -> Result<(u64, bool), Error> {
+    let FrameSink { service, window, account, .. } = sink;
+    let mut reservation = window.reserve_items(account, limit.count_reserved_items()).await;
+    let start = service.host.get_time().monotonic;
+    let measure_duration = || service.host.get_time().monotonic - start;
+    let EventBatch { events, mut position, mut is_full, read_duration, .. } =
+        poll_batch(service, poll).await?;
+    let poll_duration = measure_duration();
+    let mut unsent_bytes = codec::measure_size(&events);
+    let (mut events, mut event_count, mut size_bytes) = (events.into_iter(), 0, 0);
+    while let frame = take_frame(&mut events)
+        && let Some(last_cursor) = frame.last().map(|event| event.cursor)
+    {
+        // Events that wait for a slow client would miss deletions and the revocation of its token.
+        let is_abandoned = events.len() > 0 && measure_duration() > poll_duration + TARGET_DURATION;
+        if is_abandoned {
+            events = Default::default();
+            position = decrypt_cursor(service, CursorKind::Inbox, account, last_cursor, "since")?;
+            is_full = true;
+        }
+        let has_more = events.len() > 0;
+        let cursor =
+            if has_more { last_cursor } else { encrypt_cursor(service, account, position) };
+        reservation.limit_size(unsent_bytes);
+        event_count += frame.len();
+        let frame_bytes = sink.send_frame(frame, cursor, false, has_more || is_full).await;
+        (size_bytes, unsent_bytes) =
+            (size_bytes + frame_bytes, unsent_bytes.saturating_sub(frame_bytes));
+    }
+    let send_duration = measure_duration() - poll_duration;
+    let duration =
+        read_duration.max(poll_duration.saturating_sub(read_duration)).max(send_duration);
+    *limit = limit.adapt(event_count, size_bytes, duration);
+    Ok((position, is_full))
+}
+
+/// Removes the events of the next frame from `events`.
+fn take_frame(events: &mut impl Iterator<Item = Event>) -> Vec<Event> {
+    let (mut frame, mut size_bytes) = (Vec::new(), 0);
+    while size_bytes < FRAME_BYTES
+        && let Some(event) = events.next()
+    {
+        size_bytes += codec::measure_size(&event);
+        frame.push(event);
+    }
+    frame
+}
+
+/// The client of one stream.
+#[derive(Clone, Copy)]
+struct FrameSink<'a> {
+    service: &'a Service,
+    window: &'a ReplyWindow,
+    id: u64,
+    account: AccountKey,
+}
+
+impl FrameSink<'_> {
+    /// Sends `events`, waits until the next frame is due if the stream `has_more`, and returns their size.
+    async fn send_frame(
+        &self,
+        events: Vec<Event>,
+        cursor: Cursor,
+        is_first: bool,
+        has_more: bool,
+    ) -> usize {
+        let Self { service, window, id, account } = *self;
+        let (is_paced, size_bytes) = (has_more && !events.is_empty(), codec::measure_size(&events));
+        service.messaging.event_count.update(|count| count + events.len() as u64);
+        let account_id = is_first.then(|| service.shared.cipher.encrypt_account(account));
+        let frame = ServerFrame::Events { id, events, cursor, account_id };
+        window.send_frame(account, frame, size_bytes).await;
+        if is_paced {
             // It has the rate of a background job, so little is in flight when its reader pauses it.
             service.sleep_for(STEP_INTERVAL * size_bytes as u32 / STEP_BYTES as u32).await;
         }
+        size_bytes
+    }
+}
+
+/// Returns the next batch, from this worker if it holds the account's home cell.
+async fn poll_batch(service: &Service, poll: &mut PollEvents) -> Result<EventBatch, Error> {
+    match wait_for_batch(service, poll).await {
+        Err(error) if error.code == ErrorCode::NotHolder => {
+            service.messaging.remote_poll_count.update(|count| count + 1);
+            if poll.may_wait() {
+                let now = service.host.get_time().monotonic;
+                poll.duration = service.messaging.poll_schedule.reserve_duration(now);
+            }
+            Box::pin(poll_holder(service, poll)).await
+        }
+        result => result,
     }
 }
 
@@ -197,9 +282,13 @@ async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBat
 
 /// Waits at most `poll.duration` for a change.
 pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<EventBatch, Error> {
+    let start = service.host.get_time().monotonic;
     let batch = read_polled_batch(service, poll).await?;
     if !poll.should_wait(&batch) {
-        return Ok(batch);
+        return Ok(EventBatch {
+            read_duration: service.host.get_time().monotonic - start,
+            ..batch
+        });
     }
     let change = pin!(service.messaging.waiters.wait_for_change(poll.subscription.session.account));
     match select(change, service.sleep_for(poll.duration.min(MAX_POLL_DURATION))).await {

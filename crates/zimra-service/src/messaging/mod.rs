@@ -5,6 +5,8 @@
 //! commits it ([`commit_view`]), or for a send an [intent](intents). So a user reads their own
 //! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
+mod backlog_cache;
+mod batch_limit;
 mod change_archive;
 mod conversations;
 mod deletions;
@@ -22,6 +24,7 @@ mod recounts;
 mod sender_erasure;
 mod stream_passes;
 mod stream_position;
+mod stream_turns;
 #[cfg(test)]
 mod tests;
 mod views;
@@ -67,6 +70,7 @@ pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
+    backlog_cache: backlog_cache::BacklogCache,
     send_count: Cell<u64>,
     intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
@@ -183,6 +187,7 @@ pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId, drain_duration: Duration) {
+    service.messaging.backlog_cache.remove_cell(cell);
     waiters::wake_cell_gradually(service, cell, drain_duration, events::MIN_POLL_DURATION);
 }
 

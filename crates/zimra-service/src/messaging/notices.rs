@@ -10,7 +10,7 @@ use zimra_social::messaging::{
 use zimra_social::outbox::{Notice, RestoreTopics, TopicChunk, Versions};
 use zimra_social::streams::Record;
 
-use super::event_batch::MAX_BATCH_BYTES;
+use super::batch_limit::FRAME_BYTES;
 use super::record_cache::cache_record;
 use crate::Service;
 use crate::outbox::{self, RecordAttachment};
@@ -97,7 +97,7 @@ fn build_attachment(
     let mut total_bytes = 0;
     let newest_records = records.rev().take_while(|(_, record)| {
         total_bytes += estimate_size(record);
-        total_bytes <= MAX_BATCH_BYTES
+        total_bytes <= FRAME_BYTES
     });
     RecordAttachment {
         conversation,

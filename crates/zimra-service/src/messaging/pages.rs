@@ -1,11 +1,13 @@
 //! The one read of a conversation's home cell, which serves history, lists and event streams.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, MessageRange, Role};
+use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{
     Progress, SetPreview, Summary, create_not_found_error, is_live_message,
@@ -16,6 +18,9 @@ use super::views::get_listed_sequence;
 use super::{Membership, ReportedView, commit_view};
 use crate::account_versions::AccountVersion;
 use crate::{Service, archive};
+
+/// The records that a page with a small `max_bytes` reads before it knows their size.
+const MIN_SAMPLE_LENGTH: usize = 16;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct PageQuery {
@@ -78,6 +83,17 @@ impl Page {
     /// Returns the version of the conversation, which can be after the records.
     pub(super) fn get_progress(&self) -> Progress {
         self.report.view.progress
+    }
+
+    /// Returns the number of further records that probably fill the page to `max_bytes`.
+    fn estimate_read_length(&self, max_bytes: Option<usize>) -> u64 {
+        let Some(max_bytes) = max_bytes else { return u64::MAX };
+        let payloads = self.records.iter().filter_map(|(_, record)| record.get_payload());
+        let size_bytes: usize = payloads.map(<[u8]>::len).sum();
+        (match self.records.len() {
+            0 => max_bytes.div_ceil(MAX_TEXT_BYTES).max(MIN_SAMPLE_LENGTH),
+            length => (max_bytes.saturating_sub(size_bytes) * length).div_ceil(size_bytes.max(1)),
+        }) as u64
     }
 
     fn truncate_records(&mut self, max_bytes: usize) {
@@ -161,7 +177,7 @@ pub(super) async fn read_local_pages(
     cell: CellId,
     call: &ReadPages,
 ) -> Result<Vec<Option<Page>>, Error> {
-    let (mut pages, mut page_indexes, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut pages, mut unread_ranges) = (Vec::new(), vec![VecDeque::new(); call.queries.len()]);
     {
         let state = service.host.read_cell(cell)?;
         let conversations = &state.messaging.conversations;
@@ -171,10 +187,7 @@ pub(super) async fn read_local_pages(
                 continue;
             };
             let (page_ranges, has_more) = report.view.select_page(range, limit as u64);
-            for sequences in page_ranges {
-                page_indexes.push(pages.len());
-                ranges.push((conversation.into(), sequences));
-            }
+            unread_ranges[pages.len()].extend(page_ranges);
             let title = conversations.get_title(conversation, call.reader);
             let members =
                 includes_members.then(|| conversations.list_roles(conversation, call.reader));
@@ -195,15 +208,31 @@ pub(super) async fn read_local_pages(
             }));
         }
     }
-    let results = service.read_ranges(cell, &ranges).await?;
-    for (page_index, records) in page_indexes.into_iter().zip(results) {
-        if let Some(page) = &mut pages[page_index] {
-            page.records.extend(records);
+    // The size of an archived record is unknown, so a page with `max_bytes` reads a sample first.
+    for _ in 0..2 {
+        let (mut page_indexes, mut ranges) = (Vec::new(), Vec::new());
+        for (index, (page, query)) in pages.iter().zip(&call.queries).enumerate() {
+            let record_count =
+                page.as_ref().map_or(0, |it| it.estimate_read_length(query.max_bytes));
+            for sequences in take_sequences(&mut unread_ranges[index], record_count) {
+                page_indexes.push(index);
+                ranges.push((query.conversation.into(), sequences));
+            }
+        }
+        if ranges.is_empty() {
+            break;
+        }
+        let results = service.read_ranges(cell, &ranges).await?;
+        for (page_index, records) in page_indexes.into_iter().zip(results) {
+            if let Some(page) = &mut pages[page_index] {
+                page.records.extend(records);
+            }
         }
     }
-    for (page, query) in pages.iter_mut().zip(&call.queries) {
+    for ((page, query), unread) in pages.iter_mut().zip(&call.queries).zip(unread_ranges) {
         if let Some((page, max_bytes)) = page.as_mut().zip(query.max_bytes) {
             page.truncate_records(max_bytes);
+            page.is_truncated |= !unread.is_empty();
         }
     }
     // A tombstone may stem from a deletion that was committed during an archive read.
@@ -222,4 +251,20 @@ pub(super) async fn read_local_pages(
         }
     }
     Ok(pages)
+}
+
+/// Removes the first `sequence_count` sequence numbers from `ranges`, and returns them.
+fn take_sequences(
+    ranges: &mut VecDeque<RangeInclusive<u64>>,
+    mut sequence_count: u64,
+) -> impl Iterator<Item = RangeInclusive<u64>> {
+    std::iter::from_fn(move || {
+        let (first, last) = ranges.pop_front_if(|_| sequence_count > 0)?.into_inner();
+        let end = first.saturating_add(sequence_count).min(last + 1);
+        if end <= last {
+            ranges.push_front(end..=last);
+        }
+        sequence_count -= end.saturating_sub(first);
+        Some(first..=end - 1)
+    })
 }

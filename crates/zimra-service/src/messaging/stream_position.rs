@@ -3,7 +3,8 @@
 //! A stream that cannot fetch a record defers that change and all later ones of the same home cell,
 //! which keeps each conversation in order, and goes on with the other cells. So one position for
 //! each deferred cell describes exactly what is undelivered, and the change there names the cell.
-//! If those positions do not fit, the cursor names a stored [pass](super::stream_passes) instead.
+//! If those positions do not fit, or a conversation [yields](super::stream_turns), the cursor names a
+//! stored [pass](super::stream_passes) instead.
 
 use smallvec::SmallVec;
 use zimra_protocol::CellId;
@@ -15,9 +16,13 @@ const DISTANCE_BITS: usize = 10;
 /// How far a stream can advance past a deferred change without a pass.
 pub(super) const MAX_DISTANCE: u64 = (1 << DISTANCE_BITS) - 1;
 const MAX_DEFERRED_CELLS: usize = (u64::BITS as usize - POSITION_BITS) / DISTANCE_BITS;
-/// The number of a pass follows a first distance of 0.
+/// A low number of a pass follows a first distance of 0.
 const PASS_SHIFT: usize = POSITION_BITS + DISTANCE_BITS;
-pub(super) const MAX_PASS_NUMBER: u64 = u64::MAX >> PASS_SHIFT;
+const MAX_LOW_PASS_NUMBER: u64 = u64::MAX >> PASS_SHIFT;
+/// Distances descend, so a first one below this and a second from this on describe no deferred cells.
+/// A higher number of a pass is the three digits of such distances.
+const HALF_DISTANCE: u64 = 1 << (DISTANCE_BITS - 1);
+pub(super) const MAX_PASS_NUMBER: u64 = ((HALF_DISTANCE * HALF_DISTANCE) << DISTANCE_BITS) - 1;
 
 /// Without deferred changes, it equals the last delivered position. Within a pass, its methods
 /// consider only the changes of that pass.
@@ -47,11 +52,23 @@ impl StreamPosition {
 
     /// Describes a stream that is at `position` of the pass `number`.
     pub(super) fn from_pass(number: u64, position: u64) -> Option<Self> {
-        (number <= MAX_PASS_NUMBER).then_some(Self(number << PASS_SHIFT | position))
+        if number <= MAX_LOW_PASS_NUMBER {
+            return Some(Self(number << PASS_SHIFT | position));
+        }
+        let (high, third) = (number >> DISTANCE_BITS, number & MAX_DISTANCE);
+        let (first, second) = (high / HALF_DISTANCE, HALF_DISTANCE + high % HALF_DISTANCE);
+        let distances = (third << DISTANCE_BITS | second) << DISTANCE_BITS | first;
+        (number <= MAX_PASS_NUMBER).then_some(Self(distances << POSITION_BITS | position))
     }
 
     pub(super) fn get_pass_number(self) -> Option<u64> {
-        Some(self.0 >> PASS_SHIFT).filter(|&it| it > 0 && self.list_deferred().next().is_none())
+        match self.get_distances() {
+            [0, ..] => Some(self.0 >> PASS_SHIFT).filter(|&number| number > 0),
+            [first, second, third] if first < HALF_DISTANCE && second >= HALF_DISTANCE => {
+                Some((first * HALF_DISTANCE + second - HALF_DISTANCE) << DISTANCE_BITS | third)
+            }
+            _ => None,
+        }
     }
 
     /// Returns the highest delivered position.
@@ -79,9 +96,36 @@ impl StreamPosition {
 
     /// Lists the first deferred position of each cell, in ascending order.
     fn list_deferred(self) -> impl Iterator<Item = u64> {
-        (0..MAX_DEFERRED_CELLS)
-            .map(move |index| (self.0 >> (POSITION_BITS + DISTANCE_BITS * index)) & MAX_DISTANCE)
-            .take_while(|&distance| distance > 0)
+        (self.get_distances().into_iter())
+            .take_while(move |&distance| distance > 0 && self.get_pass_number().is_none())
             .map(move |distance| self.get_last().saturating_sub(distance))
+    }
+
+    fn get_distances(self) -> [u64; MAX_DEFERRED_CELLS] {
+        std::array::from_fn(|index| {
+            (self.0 >> (POSITION_BITS + DISTANCE_BITS * index)) & MAX_DISTANCE
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_of_passes_are_distinct_from_each_other_and_from_deferred_cells() {
+        let bounds = [1, MAX_LOW_PASS_NUMBER, MAX_LOW_PASS_NUMBER + 1, MAX_PASS_NUMBER];
+        for number in (1..MAX_PASS_NUMBER).step_by(9973).chain(bounds) {
+            let position = StreamPosition::from_pass(number, 5000).unwrap();
+            assert_eq!((position.get_pass_number(), position.get_complete()), (Some(number), 5000));
+        }
+        assert!(StreamPosition::from_pass(MAX_PASS_NUMBER + 1, 0).is_none());
+        assert_eq!(StreamPosition::from_pass(7, 5000).unwrap().0, 7 << 44 | 5000);
+        for (first, second) in
+            (1..=MAX_DISTANCE).flat_map(|it| (0..it).map(move |lower| (it, lower)))
+        {
+            let position = StreamPosition(second << 44 | first << 34 | 5000);
+            assert_eq!((position.get_pass_number(), position.get_complete()), (None, 4999 - first));
+        }
     }
 }

@@ -41,7 +41,7 @@ pub(crate) struct RecordAttachment {
     pub(crate) conversation: ConversationKey,
     pub(crate) preview: Preview,
     pub(crate) deletion_count: u64,
-    /// Those that are not in `preview`. They fill at most one batch of events.
+    /// Those that are not in `preview`. They fill at most one frame of events.
     pub(crate) records: Vec<(u64, Record)>,
 }
 

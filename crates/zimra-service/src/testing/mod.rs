@@ -208,6 +208,11 @@ impl TestCluster {
         self.world.byte_delay.set(Duration::from_secs(1) / bytes_per_second);
     }
 
+    /// Adds `delay` to each message between two satellites.
+    pub(crate) fn set_extra_delay(&self, delay: Duration) {
+        self.world.extra_delay.set(delay);
+    }
+
     /// Makes `cell` commit one command at a time, at `bytes_per_second`.
     pub(crate) fn set_commit_rate(&self, cell: CellId, bytes_per_second: u32) {
         let byte_delay = Duration::from_secs(1) / bytes_per_second;

@@ -1,7 +1,7 @@
 //! [`TestUser`]: one signed-in device of a [`TestCluster`].
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -151,36 +151,55 @@ impl<'a> TestUser<'a> {
         is_resumed: bool,
     ) -> TestStream {
         let request = StreamRequest { id: 0, token: self.token, since, is_resumed };
-        let events = Rc::<RefCell<Option<Vec<Event>>>>::default();
-        let (host, sink) = (access_service.host.clone(), events.clone());
-        let window = ReplyWindow::new(move |frame| {
-            if let ServerFrame::Events { events, .. } = frame {
-                sink.borrow_mut().get_or_insert_default().extend(events);
-            }
+        let frames = Rc::<RefCell<Option<Vec<_>>>>::default();
+        let (host, sink) = (access_service.host.clone(), frames.clone());
+        let service = access_service.clone();
+        let window = Rc::new_cyclic(|window: &Weak<ReplyWindow>| {
+            let window = window.clone();
+            ReplyWindow::new(move |frame| match frame {
+                ServerFrame::Events { events, cursor, .. } => {
+                    sink.borrow_mut().get_or_insert_default().push((events, cursor));
+                }
+                _ => {
+                    let window = window.upgrade();
+                    service.spawn_task(async move |_| {
+                        window.iter().for_each(|it| it.handle_acknowledgement())
+                    });
+                }
+            })
         });
         let (task, result) =
             async move { access_service.stream_events(request, &window).await }.remote_handle();
         host.spawn_task(task.boxed_local());
         self.cluster.advance_time(Duration::from_millis(100));
-        TestStream { events, result }
+        TestStream { frames, result }
     }
 }
+
+/// Events, and the cursor after them.
+type EventFrame = (Vec<Event>, Cursor);
 
 /// An event stream, which closes when it is dropped.
 pub(crate) struct TestStream {
     /// `None` until the first frame.
-    events: Rc<RefCell<Option<Vec<Event>>>>,
+    frames: Rc<RefCell<Option<Vec<EventFrame>>>>,
     result: RemoteHandle<Error>,
 }
 
 impl TestStream {
     /// Returns the events that arrived since the last call.
     pub(crate) fn take_events(&self) -> Vec<Event> {
-        self.events.borrow_mut().as_mut().map(std::mem::take).unwrap_or_default()
+        let frames = self.frames.borrow_mut().as_mut().map(std::mem::take).unwrap_or_default();
+        frames.into_iter().flat_map(|(events, _)| events).collect()
+    }
+
+    /// Returns the oldest frame that has events.
+    pub(crate) fn take_frame(&self) -> Option<EventFrame> {
+        self.frames.borrow_mut().as_mut()?.extract_if(.., |(events, _)| !events.is_empty()).next()
     }
 
     pub(crate) fn has_first_frame(&self) -> bool {
-        self.events.borrow().is_some()
+        self.frames.borrow().is_some()
     }
 
     /// Returns the error that closed the stream, or `None` while it is open.

@@ -74,6 +74,8 @@ pub(super) struct World {
     pub(super) faults: Cell<NetworkFaults>,
     /// The time that each byte adds to the delay of a message between two satellites.
     pub(super) byte_delay: Cell<Duration>,
+    /// What each message between two satellites takes beyond [`LINK_DELAY`].
+    pub(super) extra_delay: Cell<Duration>,
     /// The deliveries of the messages between satellites, while those are delayed.
     pub(super) delayed_messages: RefCell<Option<Vec<Event>>>,
     /// For each slow cell, the time that a byte of a command takes, and the end of its last command.
@@ -110,6 +112,7 @@ impl World {
             released_cell: Cell::default(),
             faults: Cell::default(),
             byte_delay: Cell::default(),
+            extra_delay: Cell::default(),
             delayed_messages: RefCell::default(),
             slow_cells: RefCell::default(),
             background_delay: Cell::default(),
@@ -330,7 +333,8 @@ impl World {
         let (faults, mut random) = (self.faults.get(), self.random.borrow_mut());
         for _ in 0..=u8::from(random.random_bool(faults.duplication_probability)) {
             if is_connected && !random.random_bool(faults.loss_probability) {
-                let delay = LINK_DELAY + faults.jitter.mul_f64(random.random());
+                let delay =
+                    LINK_DELAY + self.extra_delay.get() + faults.jitter.mul_f64(random.random());
                 self.schedule_event(delay + self.byte_delay.get() * size_bytes, deliver.clone());
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, ConversationKey, codec};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, codec};
 
 use super::change_log::{ChangeKind, ChangeLog, LoggedChange};
 use super::commands::ArchiveChanges;
@@ -25,6 +25,11 @@ pub struct Change {
 }
 
 impl Change {
+    /// Returns the home cell of the conversation.
+    pub fn get_cell(&self) -> CellId {
+        self.conversation.get_home_cell()
+    }
+
     pub(super) fn new(change: LoggedChange, key: RowKey, owner: AccountKey) -> Self {
         let LoggedChange { position, kind, sequence, .. } = change;
         Self { position, conversation: key.to_conversation(owner), kind, sequence }

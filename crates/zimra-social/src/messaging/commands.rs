@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::{IntentId, LatePreview, NamesUpdate, Preview, SendIntent, StreamPass, View};
+use super::{
+    IntentId, LatePreview, NamesUpdate, Preview, SendIntent, StreamPass, StreamPassV1, View,
+};
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -211,11 +213,20 @@ pub struct DeferRecounts {
 
 /// Stores the pass of an event stream, and returns its number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StorePass {
+pub struct StorePassV2 {
     /// The account.
     pub index: u32,
     /// The pass.
     pub pass: StreamPass,
+}
+
+/// [`StorePassV2`] as version 0.5.0 logged it. Only replay uses it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorePass {
+    /// The account.
+    pub index: u32,
+    /// The pass.
+    pub pass: StreamPassV1,
 }
 
 /// Changes nothing. It is applied after the commands that its proposer has queued before it.
@@ -257,5 +268,6 @@ define_requests! {
         StorePass -> u64,
         RefuseMessage -> AppendOutcome,
         PromoteMember -> (),
+        StorePassV2 -> u64,
     }
 }

@@ -92,6 +92,15 @@ impl Inboxes {
         rows.map(move |row| row.key.to_conversation(owner))
     }
 
+    /// Lists each conversation of `owner` with the position of its last change.
+    pub fn list_last_changes(
+        &self,
+        owner: AccountKey,
+    ) -> impl Iterator<Item = (ConversationKey, u64)> {
+        let rows = self.get_inbox(owner).rows.iter();
+        rows.map(move |row| (row.key.to_conversation(owner), row.change_position))
+    }
+
     /// Returns the row of a conversation, once this cell knows that `owner` joined it.
     pub fn get_row(&self, owner: AccountKey, conversation: ConversationKey) -> Option<&Row> {
         Some(&self.get_inbox(owner).rows[self.find_row(owner, conversation)?])

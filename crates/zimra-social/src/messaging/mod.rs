@@ -42,7 +42,7 @@ pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
     MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount, RefuseMessage,
-    RequireMessage, ResolveIntent, SetPreview, StorePass, StorePreviews,
+    RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2, StorePreviews,
 };
 pub use content::{Content, decode_content, encode_text, is_live_message};
 pub use conversations::Conversations;
@@ -76,7 +76,7 @@ pub use row::{Row, RowRange};
 pub(crate) use sends::prefetch_sends;
 pub use sends::{list_unchecked_recipients, needs_deletion_check};
 pub use series::{Series, SeriesRetry, build_series_retry};
-pub use stream_passes::StreamPass;
+pub use stream_passes::{StreamPass, StreamPassV1};
 pub use succession::{Succession, SuspensionNotice, build_suspension_notices};
 pub(crate) use succession::{
     apply_suspension_notice, handle_suspension_changed, migrate_suspensions, publish_suspensions,
@@ -279,7 +279,10 @@ pub(crate) fn apply_command(
             Ok(Outcome::DeferRecounts(()))
         }
         Command::StorePass(command) => {
-            Ok(Outcome::StorePass(stream_passes::store_pass(state, command)))
+            Ok(Outcome::StorePass(stream_passes::store_pass_v1(state, command)))
+        }
+        Command::StorePassV2(command) => {
+            Ok(Outcome::StorePassV2(stream_passes::store_pass(state, command)))
         }
         Command::PromoteMember(command) => {
             succession::promote_member(state, command, effects);

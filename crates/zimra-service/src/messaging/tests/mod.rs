@@ -1,5 +1,6 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod busy_streams;
 mod capacity;
 mod deleted_members;
 mod deletions;

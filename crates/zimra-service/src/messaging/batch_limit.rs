@@ -1,0 +1,65 @@
+//! [`BatchLimit`]: how much one batch of a stream may fetch and carry.
+//!
+//! A batch takes a round trip to the account's cell, and another to a conversation's. With a fixed
+//! limit, a stream's rate would fall with those distances. So the limit of a stream that is behind is
+//! what the slowest of those calls, or the sending to its client, carries in [`TARGET_DURATION`] at
+//! the rate of the last batch.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_TEXT_BYTES};
+
+use super::stream_position::MAX_DISTANCE;
+
+/// A frame ends with the event that reaches this size, so a stream that is not read holds little.
+pub(super) const FRAME_BYTES: usize = 32 * 1024;
+/// Each fetched page can exceed its part of this by one record, and a call's reply must fit a frame.
+const MAX_BATCH_BYTES: usize = MAX_FRAME_BYTES / 2;
+/// The conversations of one fetch.
+pub(super) const MAX_PAGE_COUNT: usize = 200;
+const _: () =
+    assert!(MAX_BATCH_BYTES + MAX_PAGE_COUNT * MAX_TEXT_BYTES < MAX_FRAME_BYTES * 15 / 16);
+/// Fills a frame with the largest records.
+const MIN_BATCH_LENGTH: usize = 4;
+/// It exceeds a fetch from the archive at any distance, and leaves a third of that call's timeout.
+pub(super) const TARGET_DURATION: Duration = Duration::from_secs(1);
+/// Bounds each change, because one batch may consist of cached records, or have waited for the archive.
+const MAX_FACTOR: usize = 4;
+
+/// A batch ends with the event that reaches either bound.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct BatchLimit {
+    /// The most positions that the batch covers, and so the most records that it fetches.
+    pub(super) length: usize,
+    pub(super) size_bytes: usize,
+}
+
+impl BatchLimit {
+    /// The limit of a stream that is not behind. Its batches reserve no memory.
+    pub(super) const LIVE: Self = Self { length: 16, size_bytes: FRAME_BYTES };
+
+    /// Returns the limit that follows a batch of `event_count` events and `size_bytes`, whose
+    /// slowest step took `duration`. The next records probably have the size of these.
+    pub(super) fn adapt(self, event_count: usize, size_bytes: usize, duration: Duration) -> Self {
+        let factor = TARGET_DURATION.div_duration_f64(duration).min(MAX_FACTOR as f64);
+        let feasible_bytes = (size_bytes as f64 * factor) as usize;
+        // A short batch that was in time shows no lower rate, and a late one may have timed out.
+        let divisor = if factor >= 1.0 { 1 } else { MAX_FACTOR };
+        let next_bytes =
+            feasible_bytes.max(self.size_bytes / divisor).clamp(FRAME_BYTES, MAX_BATCH_BYTES);
+        let length = match event_count {
+            0 => self.length / divisor,
+            _ => next_bytes * event_count / size_bytes,
+        };
+        Self {
+            length: length.clamp(MIN_BATCH_LENGTH, MAX_DISTANCE as usize),
+            size_bytes: next_bytes,
+        }
+    }
+
+    /// Returns the largest records whose size the batch can reach.
+    pub(super) fn count_reserved_items(self) -> usize {
+        self.length.min(self.size_bytes / MAX_TEXT_BYTES + MAX_PAGE_COUNT)
+    }
+}
