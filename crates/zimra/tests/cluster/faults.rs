@@ -10,6 +10,7 @@ use crate::http::{Conversation, User, get_text};
 /// so a change of lease is the effect of a fault.
 pub(crate) struct Fixture {
     pub(crate) user: User,
+    pub(crate) peer: User,
     pub(crate) conversation: Conversation,
     _server: Server,
     pub(crate) environment: Environment,
@@ -20,9 +21,10 @@ impl Fixture {
         let environment = Environment::new();
         let server = environment.start_cluster("--time-scale 0.001");
         let user = User::sign_up(&server, "ada");
-        let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+        let peer = User::sign_up(&server, "chidi");
+        let mut conversation = Conversation::create(&user, &peer);
         conversation.send_message(&user);
-        Self { user, conversation, _server: server, environment }
+        Self { user, peer, conversation, _server: server, environment }
     }
 
     /// Asserts that writes resume, that the cluster repairs itself, and that nothing is lost.

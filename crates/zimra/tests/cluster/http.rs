@@ -161,6 +161,20 @@ impl Conversation {
         self.last_sequence = sequence;
     }
 
+    /// Waits until the next record makes `member` an admin, and returns its sequence number.
+    pub(crate) fn wait_for_promotion(&self, member: &User) -> u64 {
+        let get_record = || {
+            member.get(&format!("{}?after={}", self.path, self.last_sequence))["items"][0].take()
+        };
+        wait_until("the member is promoted", || !get_record().is_null());
+        let record = get_record();
+        assert_eq!(
+            [&record["account_id"], &record["role"]],
+            [&json!(member.account_id), &json!("admin")]
+        );
+        self.last_sequence + 1
+    }
+
     /// Sends the next message, which must succeed at once, and returns it.
     pub(crate) fn send_message(&mut self, sender: &User) -> Value {
         self.try_send_message(sender).unwrap()

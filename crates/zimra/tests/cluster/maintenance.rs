@@ -228,11 +228,14 @@ fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
 
 #[test]
 fn suspended_account_cannot_write_until_it_is_reinstated() {
-    let Fixture { environment, user, conversation, .. } = &mut Fixture::new();
+    let Fixture { environment, user, peer, conversation, .. } = &mut Fixture::new();
     environment.expect_error("suspend nobody", "not_found");
     environment.expect_success("suspend @Ada");
     let (status, problem) = user.send_request("POST", "/v1/posts", "key", json!({"text": "text"}));
     assert_eq!((status, &problem["code"]), (403, &json!("suspended")));
+    // The account is the group's only admin, so the other member's promotion is the next record.
+    let sequence = conversation.wait_for_promotion(peer);
+    conversation.skip_sequences_through(sequence);
     environment.expect_success(&format!("suspend --undo --account-id {}", user.account_id));
     conversation.send_message(user);
 }
