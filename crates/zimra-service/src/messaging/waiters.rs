@@ -98,8 +98,8 @@ pub(super) fn wake_cell_gradually(
         let (pacer, mut senders) =
             (Pacer::new(&service, step_count, max_duration), waiters.into_values().flatten());
         for index in 0..step_count {
-            // A refused step runs too, because its streams would otherwise wait for ever.
-            _ = pacer.wait_for_step(index, cell).await;
+            // Nothing else wakes these streams, so they wait for no admission. Their polls do.
+            pacer.wait_until_due(index).await;
             senders.by_ref().take(STEP_ITEM_COUNT).for_each(drop);
         }
     });

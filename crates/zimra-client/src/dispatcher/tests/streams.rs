@@ -1,6 +1,11 @@
 //! Event streams.
 
+use std::collections::BTreeSet;
+
 use futures::{FutureExt, StreamExt};
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use zimra_protocol::ErrorCode;
 use zimra_protocol::api::{Event, EventBody};
 use zimra_protocol::limits::MAX_EVENT_STREAMS;
@@ -190,4 +195,50 @@ fn idle_stream_stays_on_a_satellite_that_becomes_slow() {
         harness.run_for(5000);
     }
     assert_eq!(harness.get_network().subscribe_times_ms.len(), 1);
+}
+
+#[test]
+fn every_stream_catches_up_after_any_sequence_of_faults() {
+    for seed in 0..40 {
+        let (mut harness, mut rng) = (Harness::start(seed % 4), SmallRng::seed_from_u64(seed));
+        let mut readers: Vec<_> = (0..4).map(|key| Reader::open(&mut harness, key)).collect();
+        let mut faulty_satellites = BTreeSet::new();
+        for _ in 0..30 {
+            let behaviour = match rng.random_range(0..8) {
+                0 => Behaviour::Dead,
+                1 => Behaviour::CutOff,
+                2 => Behaviour::OutboundCutOff,
+                3 => Behaviour::Failing(ErrorCode::Overloaded.into()),
+                4 => Behaviour::Failing(ErrorCode::Unavailable.into()),
+                _ => Behaviour::Healthy,
+            };
+            let network = harness.get_network();
+            if let Some(&satellite) = network.connections.iter().choose(&mut rng) {
+                network.set_behaviour(satellite, behaviour);
+                faulty_satellites.insert(satellite);
+            }
+            // A longer delay than before keeps the frames of a connection in order.
+            network.batch_ms += rng.random_range(0..2) * rng.random_range(0..200);
+            network.processing_ms = rng.random_range(0..2) * rng.random_range(0..2000);
+            network.event_count += rng.random_range(0..1000);
+            // Requests make a satellite count as working, and a reader that waits pauses its stream.
+            (0..rng.random_range(0..3)).for_each(|_| drop(harness.submit_write()));
+            harness.run_for(rng.random_range(1..4000));
+            readers
+                .iter_mut()
+                .skip(rng.random_range(0..4))
+                .for_each(|it| _ = it.read_events().unwrap());
+        }
+        harness.get_network().processing_ms = 0;
+        for satellite in faulty_satellites {
+            harness.get_network().set_behaviour(satellite, Behaviour::Healthy);
+        }
+        let event_count = harness.get_network().event_count + 100;
+        publish_events(&mut harness, 100, &mut readers);
+        for _ in 0..100 {
+            harness.run_for(100);
+            readers.iter_mut().for_each(|reader| _ = reader.read_events().unwrap());
+        }
+        assert!(readers.iter().all(|reader| reader.event_count == event_count), "seed {seed}");
+    }
 }

@@ -122,7 +122,6 @@ fn stream_keeps_up_with_a_far_conversation_also_while_its_reader_roams() {
         }
         fixture.receive_all_events(&mut stream);
         let delay = fixture.list_delays()[0];
-        eprintln!("DELAY {is_roaming} {message_count} {text_bytes}: {delay:?}");
         assert!(delay < 5 * DELIVERY_TIME, "{is_roaming}, {text_bytes} bytes: {delay:?}");
         assert_eq!(fixture.count_passes(), 0, "a conversation yielded to no other");
     }
@@ -148,7 +147,6 @@ fn conversations_beyond_the_rate_of_a_stream_delay_no_other() {
         cluster.set_link_rate(u32::MAX);
         fixture.receive_all_events(&mut stream);
         let delays = fixture.list_delays();
-        eprintln!("DELAY {is_roaming} {delays:?} {}", fixture.count_passes());
         assert!(delays[0] > 15 * DELIVERY_TIME, "the stream kept up: {delays:?}");
         assert!(delays[busy_count..].iter().all(|&it| it < 7 * DELIVERY_TIME), "{delays:?}");
     }

@@ -285,3 +285,15 @@ fn stream_opens_before_a_slow_archive_has_returned_its_position() {
     }
     assert!(late_count > 0);
 }
+
+#[test]
+fn stream_leaves_a_former_holder_that_admits_no_background_work() {
+    let cluster = create_cluster();
+    let (near, far, conversation_id) = create_far_pair(&cluster);
+    let stream = near.subscribe(None);
+    cluster.stall_background_work();
+    cluster.move_lease(near.key.cell);
+    far.send_text(conversation_id, "hello").unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(list_sequences(&select_messages(&stream.take_events())), [1]);
+}
