@@ -65,29 +65,34 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         ))
     }
 
-    async fn apply_write(
+    fn apply_write(
         self,
         _: Caller<'a>,
-        (_, record): Self::Identity,
-    ) -> Result<Response, Error> {
-        let membership @ Membership { service, caller, conversation } = self.0;
-        let message = StoreMessage(conversation, record);
-        let stored = if conversation.get_home_cell() == caller.cell {
-            if let Some(peer) =
-                conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
-                && (service.host.peek_cell(caller.cell))
-                    .is_some_and(|state| needs_deletion_check(&state, caller, peer))
-            {
-                Box::pin(check_peer(service, caller, peer)).await?;
-            }
-            append_message(service, message).await?
-        } else {
-            Box::pin(send_to_other_cell(membership, message)).await?
-        };
-        service.messaging.send_count.update(|count| count + 1);
-        let message = build_message(membership, stored.sequence, &stored.record)?;
-        Ok(Response::Message(message, Some(stored.receipt)))
+        (conversation, record): Self::Identity,
+    ) -> impl Future<Output = Result<Response, Error>> {
+        send_message(self.0, StoreMessage(conversation, record))
     }
+}
+
+async fn send_message(
+    membership: Membership<'_>,
+    message: StoreMessage,
+) -> Result<Response, Error> {
+    let Membership { service, caller, conversation } = membership;
+    let stored = if conversation.get_home_cell() == caller.cell {
+        if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
+            && (service.host.peek_cell(caller.cell))
+                .is_some_and(|state| needs_deletion_check(&state, caller, peer))
+        {
+            Box::pin(check_peer(service, caller, peer)).await?;
+        }
+        append_message(service, message).await?
+    } else {
+        Box::pin(send_to_other_cell(membership, message)).await?
+    };
+    service.messaging.send_count.update(|count| count + 1);
+    let message = build_message(membership, stored.sequence, &stored.record)?;
+    Ok(Response::Message(message, Some(stored.receipt)))
 }
 
 /// Closes the conversation with `peer` if that is deleted, and fetches its names if the cell of

@@ -24,6 +24,15 @@ pub(crate) struct Caller<'a> {
     pub(crate) key: Option<&'a IdempotencyKey>,
 }
 
+impl<'a> Caller<'a> {
+    /// Returns the sender that the token of `request` names, without authenticating it.
+    fn from_request(service: &'a Service, request: &'a Request) -> Result<Self, Error> {
+        let SessionKey { account, number } = decrypt_session(service, require_token(request)?)?;
+        let key = request.idempotency_key.as_ref();
+        Ok(Self { service, request, account, session_number: number, key })
+    }
+}
+
 /// One kind of write. Any copy of its request can run at any time, also beside another.
 pub(crate) trait WriteOperation<'a>: Sized {
     /// The fields of the request.
@@ -53,18 +62,22 @@ pub(crate) async fn execute_write<'a, W: WriteOperation<'a>>(
     request: &'a Request,
     input: W::Input,
 ) -> Result<Response, Error> {
-    let SessionKey { account, number } = decrypt_session(service, require_token(request)?)?;
-    let key = request.idempotency_key.as_ref();
-    let caller = Caller { service, request, account, session_number: number, key };
-    archive::check_write_capacity(service, account)?;
-    if suspension::has_suspension(service, account) {
+    let caller = Caller::from_request(service, request)?;
+    archive::check_write_capacity(service, caller.account)?;
+    if suspension::has_suspension(service, caller.account) {
         let build_fence = move || W::prepare_write(caller, input).map(|(_, id)| id.into());
         Box::pin(suspension::check_suspension(caller, &build_fence)).await?;
     }
-    let _running_write = key.map(|key| service.running_writes.begin_write(account, key));
+    let _running_write =
+        caller.key.map(|key| service.running_writes.begin_write(caller.account, key));
     admit_request(service, request)?;
-    let (write, identity) = W::prepare_write(caller, input).map_err(Error::into_final)?;
+    // The block ends before the await, which keeps the future of a send small.
+    let result = {
+        let (write, identity) = W::prepare_write(caller, input).map_err(Error::into_final)?;
+        write.apply_write(caller, identity)
+    }
+    .await;
     // No cell stores the refusal of a write without a key.
-    let result = write.apply_write(caller, identity).await;
-    result.map_err(|error| Error { is_final: error.is_final && key.is_some(), ..error })
+    let has_key = request.idempotency_key.is_some();
+    result.map_err(|error| Error { is_final: error.is_final && has_key, ..error })
 }

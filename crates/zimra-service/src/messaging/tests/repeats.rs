@@ -189,6 +189,21 @@ fn late_copy_of_an_unblock_undoes_no_block_after_many_writes() {
 }
 
 #[test]
+fn accepted_change_is_recognized_after_a_suspension_and_many_writes() {
+    let cluster = create_cluster();
+    let [user, peer] = ["amara", "bashir"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let follow =
+        user.build_request(PostRequest::SetFollowing { account_id: peer.id, is_following: true });
+    cluster.execute_request(&follow).unwrap();
+    (0..16_384).for_each(|_| user.set_blocked(peer, false));
+    let errors = [true, false].map(|is_suspended| {
+        set_suspended(user, is_suspended);
+        cluster.execute_request(&follow).err().map(|error| error.code)
+    });
+    assert_eq!(errors, [Some(ErrorCode::Suspended), None]);
+}
+
+#[test]
 fn refused_direct_conversation_is_refused_after_the_peer_has_opened_it() {
     let cluster = create_cluster();
     let [user, peer] = ["amara", "bashir"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
