@@ -24,4 +24,14 @@ the signatures of 13 implementations.
 - A request with two faults can name the other one, since all checks that need no state come first.
 - Sign-up and sign-in have no session, and stay outside. So do a revocation by a revocation token and the repeat of an account's deletion, whose tokens are no longer valid.
 
-**A send** builds the same record, once. It hashes nothing and allocates nothing more; that is by reading, not by a benchmark.
+**Files for a new operation.** I added two and removed them again. Each ran through HTTP and the Rust client, and gave 204 for a repeat and 409 for its key with other content.
+
+| Operation | Production files | Checkers and the benchmark, which match on every request |
+|---|--:|--:|
+| A setting with a new command and table | 8 | 1 |
+| A reaction, as a new kind of record | 7 | 3 |
+
+That reaction reused the command of a send, so it would count as unread. Excluding it needs changes to the inbox, which I did not make.
+
+**A send** builds the same record, once, and hashes and allocates nothing more; that is by reading. The future of a request grew from 872 bytes to 992,
+because an `async fn` keeps its arguments beside the locals that they move to. Returning the send's future directly brought it to 936.
