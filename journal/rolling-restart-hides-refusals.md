@@ -19,4 +19,11 @@ The core and the client each inferred finality from the code. The core trusted e
 A refusal by validation is final too. `unauthenticated` and `suspended` are not, because they precede the lookup of the key. An unmarked refusal is
 at worst reported as `outcome_unknown`.
 
+**Result.** Twelve blocked senders used four terminals while three hosts were drained and restarted, twice each. Both versions ran at once on a busy machine, the new one as a debug build.
+
+| Sends that got `outcome_unknown` instead of `blocked` | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 0.5.0 | 26 of 574 | 18 of 555 | 15 of 559 |
+| With `is_final` | 0 of 586 | 0 of 548 | 0 of 581 |
+
 **Tests.** `stored_refusal_is_reported_after_its_satellite_stops` covers the client, and `messaging/tests/finality.rs` the service.
