@@ -58,8 +58,12 @@ impl BatchLimit {
         }
     }
 
-    /// Returns the largest records whose size the batch can reach.
+    /// Returns the largest records whose size the batch can reach, or 0 within [`Self::LIVE`]. All
+    /// streams of an account need such a batch at once when they move.
     pub(super) fn count_reserved_items(self) -> usize {
+        if self.length <= Self::LIVE.length && self.size_bytes <= Self::LIVE.size_bytes {
+            return 0;
+        }
         self.length.min(self.size_bytes / MAX_TEXT_BYTES + MAX_PAGE_COUNT)
     }
 }

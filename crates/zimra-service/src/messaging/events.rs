@@ -149,7 +149,10 @@ async fn deliver_backlog(
     limit: &mut BatchLimit,
 ) -> Result<(u64, bool), Error> {
     let FrameSink { service, window, account, .. } = sink;
-    let mut reservation = window.reserve_items(account, limit.count_reserved_items()).await;
+    let mut reservation = match limit.count_reserved_items() {
+        0 => None,
+        item_count => Some(window.reserve_items(account, item_count).await),
+    };
     let start = service.host.get_time().monotonic;
     let measure_duration = || service.host.get_time().monotonic - start;
     let EventBatch { events, mut position, mut is_full, read_duration, .. } =
@@ -170,7 +173,7 @@ async fn deliver_backlog(
         let has_more = events.len() > 0;
         let cursor =
             if has_more { last_cursor } else { encrypt_cursor(service, account, position) };
-        reservation.limit_size(unsent_bytes);
+        reservation.iter_mut().for_each(|it| it.limit_size(unsent_bytes));
         event_count += frame.len();
         let frame_bytes = sink.send_frame(frame, cursor, false, has_more || is_full).await;
         (size_bytes, unsent_bytes) =
