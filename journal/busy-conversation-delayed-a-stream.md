@@ -58,3 +58,4 @@ The larger batches alone explain the rows that keep up. The last three need the 
 Another conversation's event waits for the batch in progress, and behind what the reader's sockets already hold. The members of a group each fetch their own copy.
 
 **Tests.** `messaging/tests/busy_streams.rs`, and random sequences of passes in `stream_passes.rs` of `zimra-social`.
+Without turns, the quiet conversations of its overload test wait 19.7 s, and with them at most 5.4 s. Without larger batches, its test of the rate fails too.
