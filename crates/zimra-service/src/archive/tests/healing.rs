@@ -7,6 +7,8 @@ use zimra_social::streams::{RecordProbe, ReplaceHolder, TrimAcknowledgedBatch, T
 
 use super::*;
 use crate::archive::calls::probe_copy;
+use crate::archive::obsolete_copies::drop_obsolete_copies;
+use crate::archive::reconciliation::register_copy;
 
 /// An audit interval to detect an outage, one for the timeout, and a copy.
 const HEALING_TIME: Duration = Duration::from_secs(110);
@@ -223,6 +225,26 @@ fn former_holder_keeps_the_last_copy_and_supplies_it() {
     cluster.advance_time(2 * HEALING_TIME);
     chat.assert_healed(1);
     assert_eq!(chat.read_history().unwrap(), "first");
+}
+
+#[test]
+fn permission_to_drop_is_void_after_a_later_assignment() {
+    for is_assigned in [false, true] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        chat.archive_texts(&["first"]);
+        chat.cut_off(&chat.holders[..1]);
+        cluster.advance_time(HEALING_TIME);
+        cluster.set_reachable(chat.holders[0], true);
+        let (former, id) = (cluster.get_service(chat.holders[0]), chat.get_id());
+        former.spawn_task(async |service| drop_obsolete_copies(&service).await);
+        cluster.advance_time(2 * LINK_DELAY);
+        if is_assigned {
+            register_copy(&former, id, id.get_first_placement(&former));
+        }
+        cluster.advance_time(Duration::from_secs(5));
+        assert_eq!(chat.list_copies().contains(&chat.holders[0]), is_assigned);
+    }
 }
 
 #[test]

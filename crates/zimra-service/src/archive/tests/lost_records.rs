@@ -2,9 +2,10 @@
 
 use zimra_protocol::PostId;
 use zimra_protocol::api::{PageQuery, PostRequest, SyncPosition};
-use zimra_social::streams::SealBatch;
+use zimra_social::streams::{Manifest, SealBatch};
 
 use super::*;
+use crate::archive::layout::{decode_value, encode_entry};
 
 impl Chat<'_> {
     /// Archives the records of `write`, and then destroys every copy of their batches.
@@ -543,4 +544,24 @@ fn lost_deletion_is_repeated_for_a_renumbered_message() {
     chat.archive_texts(&[]);
     let content = chat.send_request(&request).unwrap().content;
     assert!(!matches!(content, MessageContent::Text(_)), "the deleted text is back");
+}
+
+/// Version 0.4.0 let a second recovery continue a batch whose manifest the first one had emptied.
+#[test]
+fn batch_that_0_4_0_abandoned_and_then_continued_stays_readable() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["continued"]);
+    let key = PartitionId { cell: chat.user.key.cell, number: 0 }
+        .build_manifest_key(chat.get_partition().version);
+    for index in 0..3 {
+        chat.edit_store(index, |entries| {
+            let manifest: Manifest = decode_value(&key, &entries[&key]).unwrap();
+            entries
+                .extend([encode_entry(key.clone(), &Manifest { ranges: Vec::new(), ..manifest })]);
+        });
+    }
+    chat.recover_cell(cluster.prepare_forced_recovery(chat.user.key.cell));
+    cluster.advance_time(2 * AUDIT_TIME);
+    assert_eq!(chat.read_history().unwrap(), "continued");
 }
