@@ -26,4 +26,6 @@ mod workload;
 pub use faults::{FaultKind, Injection, Step, Target};
 pub use load::{LoadOptions, LoadReport, LoadScenario, simulate_load};
 pub use report::{Report, Summary};
-pub use simulation::{simulate_archive_healing, simulate_missed_retirement, simulate_seed};
+pub use simulation::{
+    simulate_archive_healing, simulate_missed_retirement, simulate_seed, simulate_turnover,
+};

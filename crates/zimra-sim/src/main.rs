@@ -11,7 +11,7 @@ use clap::Parser;
 use tracing::Level;
 use zimra_sim::{
     LoadOptions, LoadScenario, Summary, simulate_archive_healing, simulate_load,
-    simulate_missed_retirement, simulate_seed,
+    simulate_missed_retirement, simulate_seed, simulate_turnover,
 };
 
 thread_local! {
@@ -41,6 +41,9 @@ struct Arguments {
     /// First take three archive holders away, one after the other, until each is replaced
     #[arg(long, conflicts_with_all = ["load", "missed_retirement"])]
     archive_healing: bool,
+    /// Also destroy satellites in turn, retire them, and give their slots to new ones
+    #[arg(long, conflicts_with_all = ["load", "missed_retirement", "archive_healing"])]
+    turnover: bool,
     /// Run a load scenario, in which work takes time, in place of random faults
     #[arg(long, value_name = "SCENARIO")]
     load: Option<LoadScenario>,
@@ -79,6 +82,8 @@ fn main() -> ExitCode {
             simulate_missed_retirement
         } else if arguments.archive_healing {
             simulate_archive_healing
+        } else if arguments.turnover {
+            simulate_turnover
         } else {
             simulate_seed
         };

@@ -1,5 +1,6 @@
 //! The phases of a run: load with faults, load without, reading everything back, and convergence.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
         faults::damage_retired_voters(simulation).await;
     }
     faults::replace_archive_holders(simulation).await?;
-    run_fault_phase(simulation).await;
+    run_fault_phase(simulation).await?;
     simulation.sleep_for(FAULT_FREE_LOAD_DURATION).await;
     run_phase(simulation, "finishing the writes", workload::stop_users(simulation)).await?;
     simulation.sleep_for(CheckOptions::default().lag_limit + Duration::from_millis(1)).await;
@@ -45,7 +46,7 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
     wait_for_convergence(simulation).await
 }
 
-async fn run_fault_phase(simulation: &Rc<Simulation>) {
+async fn run_fault_phase(simulation: &Rc<Simulation>) -> Result<(), String> {
     let fault_mode = simulation.parameters.fault_mode;
     let injector_count = match fault_mode {
         FaultMode::None => {
@@ -56,9 +57,17 @@ async fn run_fault_phase(simulation: &Rc<Simulation>) {
         FaultMode::Overlapping => simulation.random.draw_number(1..=5),
     };
     let injectors = join_all((0..injector_count).map(|_| faults::run_injector(simulation)));
+    let turnover_result = OnceCell::new();
+    let turnover = async {
+        let result = match simulation.parameters.destroyed_count {
+            0 => Ok(()),
+            count => faults::replace_satellites(simulation, count).await,
+        };
+        turnover_result.get_or_init(|| result);
+    };
     let timer = async {
         let mut remaining = simulation.parameters.fault_phase_duration;
-        while !remaining.is_zero() {
+        while !remaining.is_zero() || turnover_result.get().is_none() {
             simulation.sleep_for(MAINTENANCE_INTERVAL).await;
             let mut cluster = simulation.cluster.borrow_mut();
             if !cluster.is_stopped() {
@@ -68,7 +77,7 @@ async fn run_fault_phase(simulation: &Rc<Simulation>) {
         }
         simulation.faults.borrow_mut().stop_injecting();
     };
-    futures::join!(injectors, timer);
+    futures::join!(injectors, timer, turnover);
 
     let now = simulation.get_time();
     tracing::info!(time = now.0, "all faults have ended");
@@ -78,6 +87,7 @@ async fn run_fault_phase(simulation: &Rc<Simulation>) {
     if fault_mode == FaultMode::Overlapping {
         checks.options.time_limits_start = now;
     }
+    turnover_result.into_inner().expect("the turnover has ended")
 }
 
 async fn run_phase<T>(

@@ -15,7 +15,7 @@ use zimra_protocol::{IdCipher, Timestamp};
 
 use crate::checks::Checks;
 use crate::cluster::{Cluster, NetworkQuality, START_TIME};
-use crate::faults::Faults;
+use crate::faults::{FaultKind, Faults};
 use crate::parameters::{FaultMode, Parameters};
 use crate::random::Random;
 use crate::report::Report;
@@ -66,6 +66,21 @@ pub fn simulate_archive_healing(seed: u64) -> Report {
         // The run is ten times as long as others.
         parameters.max_action_interval_ms = 3000;
         parameters.max_event_count *= 10;
+    })
+}
+
+/// Like [`simulate_seed`], but during the faults satellites are destroyed in turn, retired and
+/// replaced: 32 of them, which is all of the `dev` profile, if `seed` is a multiple of four.
+pub fn simulate_turnover(seed: u64) -> Report {
+    simulate_with_overrides(seed, |parameters| {
+        parameters.destroyed_count = if seed.is_multiple_of(4) { 32 } else { 10 };
+        parameters.max_event_count *= parameters.destroyed_count as u64;
+        parameters.fault_mode = FaultMode::Overlapping;
+        // Only a read finds a flipped value, so no later disk could be lost in bounded time.
+        parameters.fault_kinds.retain(|kind| *kind != FaultKind::BitFlip);
+        parameters.fault_kinds.push(FaultKind::Kill);
+        // The run is ten times as long, and the final reads expect lists of one page.
+        parameters.max_action_interval_ms = 3000;
     })
 }
 

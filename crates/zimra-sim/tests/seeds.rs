@@ -6,7 +6,7 @@ use std::sync::{LazyLock, OnceLock};
 use std::{env, thread};
 
 use strum::VariantArray;
-use zimra_sim::{FaultKind, Injection, Report, Step, Target, simulate_seed};
+use zimra_sim::{FaultKind, Injection, Report, Step, Target, simulate_seed, simulate_turnover};
 
 const SEED_COUNT: u64 = 120;
 const THREAD_COUNT: u64 = 4;
@@ -32,6 +32,14 @@ fn fixed_seeds_pass() {
     }
     let read_back_counts = REPORTS.iter().map(|report| report.statistics.read_back_write_count);
     assert!(read_back_counts.sum::<u64>() > 30 * SEED_COUNT);
+}
+
+#[test]
+fn fixed_seeds_pass_while_satellites_are_destroyed_in_turn() {
+    for report in (0..8).map(simulate_turnover) {
+        assert!(report.violations.is_empty(), "{report}");
+        assert!(report.statistics.read_back_write_count > 0, "{report}");
+    }
 }
 
 #[test]

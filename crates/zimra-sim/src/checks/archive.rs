@@ -83,6 +83,15 @@ impl ArchivedPartition {
 /// Checks that exactly the three recorded holders have each archive entry. The values are equal
 /// unless a bit was flipped.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
+    compare_stores(cluster, true)
+}
+
+/// Is [`check_archive_copies`] without former holders, which drop their copies only after an audit.
+pub(crate) fn check_archive_holders(cluster: &Cluster) -> Result<(), String> {
+    compare_stores(cluster, false)
+}
+
+fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<(), String> {
     let mut holders = BTreeMap::new();
     for partition in list_archived_partitions(cluster) {
         partition.check_spread(cluster)?;
@@ -100,14 +109,15 @@ pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
             copies.entry(key).or_default().insert(*satellite, value);
         }
     }
-    for (key, values) in copies {
+    for (key, mut values) in copies {
         let key_text = key.escape_ascii();
         let (fields, _) = key[PARTITION_BYTES].as_chunks();
         let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
         let expected = holders.get(&(cell, number)).copied();
         let expected =
             BTreeSet::from(expected.unwrap_or_else(|| get_first_holders(cluster, cell, number)));
-        if values.keys().ne(&expected) {
+        values.retain(|satellite, _| includes_former_holders || expected.contains(satellite));
+        if !values.is_empty() && values.keys().ne(&expected) {
             let actual = values.keys();
             return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
         }

@@ -51,7 +51,9 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
 
 /// Checks that every satellite runs, no replica is recovering, and every group has three live voters.
 pub(crate) fn check_redundancy(cluster: &Cluster) -> Result<(), String> {
-    if cluster.satellites.values().any(|state| state.responsive_since >= cluster.get_time()) {
+    let mut satellites =
+        cluster.satellites.iter().filter(|(id, _)| !cluster.slots.is_retired(**id));
+    if satellites.any(|(_, state)| state.responsive_since >= cluster.get_time()) {
         return Err("a satellite is stopped or paused".into());
     }
     collect_replicas(cluster).values().try_for_each(|replicas| {
@@ -110,7 +112,9 @@ fn check_group(cluster: &Cluster, group: GroupId, replicas: &Replicas) -> Result
         GroupId::Cell { cell, .. } => cell,
         GroupId::Directory(shard) => return check_directory_shard(cluster, shard, replicas),
     };
-    let scheduled = cluster.schedule.select_voters(cell, cluster.get_time(), |_| true);
+    let scheduled = cluster
+        .schedule
+        .select_voters(cell, cluster.get_time(), |it| !cluster.slots.is_retired(it));
     if holder != scheduled[0] || !scheduled.iter().all(|voter| status.voters.contains(voter)) {
         return Err(format!("the scheduled voters are {scheduled:?}"));
     }

@@ -18,7 +18,9 @@ use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::Password;
 use zimra_protocol::{CellId, GroupId, IdCipher, SatelliteId, Timestamp};
 
-pub(crate) use self::archive::{check_archive_copies, list_archived_partitions};
+pub(crate) use self::archive::{
+    check_archive_copies, check_archive_holders, list_archived_partitions,
+};
 pub(crate) use self::convergence::{Subject, check_redundancy, list_unconverged};
 use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;

@@ -29,6 +29,12 @@ impl SimulatedArchive {
         self.store.lock_entries().clone_from(&self.backup);
     }
 
+    /// Leaves nothing of the store, not even a backup or an injected failure.
+    pub(super) fn replace_disk(&mut self) {
+        self.clear();
+        *self = Self { lost_keys: std::mem::take(&mut self.lost_keys), ..Self::default() };
+    }
+
     pub(crate) fn clear(&mut self) {
         self.record_loss();
         self.store.lock_entries().clear();

@@ -12,6 +12,7 @@ mod machines;
 mod network;
 mod process;
 mod queue;
+mod slots;
 mod throttle;
 mod turn;
 
@@ -27,7 +28,9 @@ use zimra_core::{Input, NodeCore};
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::Response;
-use zimra_protocol::{Error, GroupId, IdCipher, LogRecord, SatelliteId, Timestamp, WorkerAddress};
+use zimra_protocol::{
+    Error, GroupId, IdCipher, LogRecord, SatelliteId, SlotTable, Timestamp, WorkerAddress,
+};
 
 use self::archive::SimulatedArchive;
 pub(crate) use self::conditions::Condition;
@@ -39,6 +42,7 @@ pub(crate) use self::machines::{MachineSize, Usage};
 pub(crate) use self::network::NetworkQuality;
 use self::process::Process;
 use self::queue::{Event, EventQueue};
+use self::slots::SlotCopy;
 pub(crate) use self::throttle::Throttle;
 use crate::random::Random;
 
@@ -74,6 +78,7 @@ pub(crate) struct Satellite {
     pub(crate) archive: SimulatedArchive,
     /// The end of the latest pause or stop.
     pub(crate) responsive_since: Timestamp,
+    slots: SlotCopy,
     conditions: Conditions,
     clock_offset_us: i64,
     /// When the satellite's link has transmitted everything that is queued.
@@ -89,6 +94,8 @@ pub(crate) struct Cluster {
     pub(crate) network: NetworkQuality,
     /// The satellites that have been used. Most of a large constellation never is.
     pub(crate) satellites: BTreeMap<SatelliteId, Satellite>,
+    /// Every change that an operator has made. A satellite's copy may lack some.
+    pub(crate) slots: Arc<SlotTable>,
     pub(crate) observations: Vec<Observation>,
     pub(crate) event_count: u64,
     /// A hash of every frame between satellites, with its time.
@@ -121,6 +128,7 @@ impl Cluster {
             cipher: IdCipher::new(random.draw_bytes()),
             network,
             satellites: BTreeMap::new(),
+            slots: Arc::default(),
             observations: Vec::new(),
             event_count: 0,
             traffic_hash: Xxh3Default::new(),
@@ -173,6 +181,7 @@ impl Cluster {
                 log: SimulatedLog::default(),
                 archive: SimulatedArchive::default(),
                 responsive_since: self.stopped_until,
+                slots: SlotCopy::new(self.slots.clone()),
                 conditions: Conditions::default(),
                 clock_offset_us: self.random.draw_number(-max_offset_us..=max_offset_us),
                 link_idle_at: START_TIME,

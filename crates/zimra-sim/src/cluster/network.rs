@@ -75,7 +75,9 @@ impl Cluster {
         priority: Priority,
         frame: Bytes,
     ) {
-        if from != to.satellite && !self.is_connected(from, to.satellite) {
+        if from != to.satellite
+            && !(self.is_connected(from, to.satellite) && self.exchange_slots(from, to.satellite))
+        {
             return;
         }
         if from == to.satellite || self.machines.is_none() {

@@ -25,6 +25,8 @@ pub(super) struct Worker {
     /// The last values of [`Input::Draining`] and [`Input::DiskFull`].
     pub(super) is_draining: bool,
     pub(super) is_disk_full: bool,
+    /// Of the last [`Input::Slots`].
+    pub(super) slot_digest: u64,
 }
 
 impl Satellite {
@@ -78,8 +80,12 @@ impl Cluster {
             return self.stop_process(id);
         }
         self.start_process(id);
+        self.wake_workers(id);
+    }
+
+    pub(super) fn wake_workers(&mut self, id: SatelliteId) {
         for worker in 0..self.config.worker_count {
-            self.schedule_turn(WorkerAddress { satellite: id, worker }, now);
+            self.schedule_turn(WorkerAddress { satellite: id, worker }, self.queue.now);
         }
     }
 
@@ -172,6 +178,7 @@ impl Cluster {
                 next_turn: None,
                 is_draining: false,
                 is_disk_full: false,
+                slot_digest: 0,
             };
             process.workers.insert(address.worker, worker);
             self.schedule_turn(address, self.queue.now);

@@ -151,6 +151,10 @@ impl Cluster {
         if mem::replace(&mut worker.is_disk_full, is_disk_full) != is_disk_full {
             worker.core.handle_input(Input::DiskFull(is_disk_full));
         }
+        let slots = &satellite.slots.table;
+        if mem::replace(&mut worker.slot_digest, slots.get_digest()) != slots.get_digest() {
+            worker.core.handle_input(Input::Slots(slots.clone()));
+        }
         worker.core.advance(now, outputs);
         worker.core.poll_timeout().map(|deadline| process.clock.to_true_time(deadline))
     }

@@ -154,6 +154,9 @@ impl FaultKind {
     }
 
     fn damage_disk(self, cluster: &mut Cluster, random: &Random, satellite: SatelliteId) {
+        if self == Self::EmptyDisk {
+            cluster.forget_slots(satellite);
+        }
         let satellite = cluster.get_satellite(satellite);
         match self {
             Self::EmptyDisk => {

@@ -7,6 +7,7 @@ mod archive_outages;
 mod kinds;
 mod retired_voters;
 mod steps;
+mod turnover;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ pub use self::kinds::FaultKind;
 pub(crate) use self::retired_voters::damage_retired_voters;
 pub use self::steps::Step;
 use self::steps::{Participants, StepDetector};
+pub(crate) use self::turnover::replace_satellites;
 use crate::checks::{check_archive_copies, check_redundancy, list_archived_partitions};
 use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
@@ -58,6 +60,10 @@ pub(crate) struct Faults {
     pub(crate) steps: StepDetector,
     pub(crate) injections: Vec<Injection>,
     last_damaged_satellite: Option<SatelliteId>,
+    /// Whether a satellite is being destroyed, so that no other disk may lose data.
+    is_destroying: bool,
+    /// Whether no new fault starts for now, so that the cluster can repair a loss.
+    is_suspended: bool,
     is_stopped: bool,
 }
 
@@ -184,15 +190,15 @@ fn is_permitted(simulation: &Simulation, kind: FaultKind, satellite: SatelliteId
     let (cluster, faults) = (simulation.cluster.borrow(), simulation.faults.borrow());
     let is_redundant = || check_redundancy(&cluster).is_ok();
     let is_repaired = |damaged: SatelliteId| {
-        cluster.satellites[&damaged].responsive_since < cluster.get_time()
-            && cluster.satellites[&damaged].archive.corrupted_keys.is_empty()
+        cluster.satellites[&damaged].archive.corrupted_keys.is_empty()
             && check_archive_copies(&cluster).is_ok()
             && is_redundant()
     };
     let is_overlap_permitted = simulation.parameters.fault_mode == FaultMode::Overlapping;
     let other_damaged = faults.last_damaged_satellite.filter(|damaged| *damaged != satellite);
     !faults.is_stopped
-        && (!kind.damages_disk() || other_damaged.is_none_or(is_repaired))
+        && !faults.is_suspended
+        && (!kind.damages_disk() || !faults.is_destroying && other_damaged.is_none_or(is_repaired))
         && (is_overlap_permitted || is_redundant())
         && (kind != FaultKind::HostLoss || cluster.config.hosts.len() >= 3)
         && !(kind == FaultKind::ClusterStop && cluster.is_stopped())

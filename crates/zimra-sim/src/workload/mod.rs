@@ -131,5 +131,10 @@ async fn run_user(simulation: &Rc<Simulation>, index: usize) -> Result<(), Strin
             spawn_writer(simulation, async move |_| session.run_actions().await);
         }
     }
+    if parameters.destroyed_count > 0 {
+        // The handle must still name the account, although its first directory voters are gone.
+        simulation.wait_until(|| workload.is_stopping.get()).await;
+        accounts::sign_in(&Device::new(simulation, home), &login).await?;
+    }
     Ok(())
 }

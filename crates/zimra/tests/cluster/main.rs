@@ -20,6 +20,7 @@ mod monitoring;
 mod operator_faults;
 mod replacement;
 mod restore;
+mod retirement;
 mod rust_client;
 mod schema_limits;
 mod slow_link;

@@ -1,0 +1,39 @@
+# Retiring satellites: a slot table without consensus
+
+## Problem
+
+A fleet loses about a fifth of its satellites a year. In 0.5.0 a satellite that never returned kept `status` unhealthy for good, and several rules waited for it:
+a recovery election needs every satellite of its membership, and both its witnesses and a recovered directory shard need all satellites but one. With 1% of the fleet dead, two or more
+of 144 witnesses are dead 42% of the time. Nothing kept a lost disk from coming back years later either.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A list in `cluster.toml`, like `host_generations` | Each of about 300 retirements a year would restart every host. |
+| One more Raft group | It needs its own voters replaced, and it is unavailable in the very situations in which an operator retires something. |
+| Retire by timeout | A plane that is cut off for an hour would ban the rest, and the rest would ban it. Timeouts only move data. |
+| **Entries that only rise, spread by gossip** | Chosen. Two operators cannot conflict: a retirement and the admission after it are ordered by generation. |
+
+`host_generations` stays in `cluster.toml` only as the way in which a new machine learns its own number. It is a separate field of each entry. With one number for both,
+`replace` would have refilled retired slots, and a moved directory would have brought a retired disk back.
+
+## A stale table is not harmless by itself
+
+The first assumption was that a stale table only lacks retirements, and so only waits longer. It can also lack an admission. A voter that was down for a year then skips
+slots whose new satellites are the group's current voters, and revives a superseded membership. So a witness counts only if its answer carries the digest of the candidate's table,
+or if that table has no retired slot. The same holds for the satellites that a recovered directory shard asks. Gossip removes a difference within a second.
+`stale_table_does_not_skip_the_new_satellites_that_have_the_group` elects a second holder without the comparison.
+
+A retired voter counts as a grant from an empty disk, which is exactly what its slot would answer after an admission. No new safety argument is needed: a recovery already
+tolerates one such disk. It makes `retire` the lossless way out when one voter restarts while another is lost for good, which needed `recover` before.
+For the same reason `retire` demands two other copies: the retirement is the one lost disk of the fault model.
+
+## Storage and gossip
+
+- **Empty files as entries.** A checksummed file would need a lock among a host's 1,584 processes, one of which may be paused while it holds it. File names that are only added need
+  no lock, no rename and no data block. The directory grows by two files for each replaced satellite.
+- **One copy for each host**, not each satellite: the launcher must know of a retirement after that satellite's disk is gone.
+- **No copy at the operator.** A new satellite deletes a disk of an older generation. An operator's newer table, sent into a cluster that was restored from a backup, would have deleted that backup's disks.
+- **Deleting, not renaming,** the retired disk: no procedure can use it again, and it would keep deleted text for ever.
+- **Pull on a differing digest**, not a push of each change: lost frames need no further mechanism, and equal tables cost nine bytes a handshake and no timer.
