@@ -29,6 +29,6 @@ empty disks at once, with no voter among them and before the holder reaches one.
 - `ForceRecovery` first created the empty replica of a shard that had none. The command repeats that request, so one that arrived after the shard had left the satellite would have started an empty history. It is a request of its own.
 
 **Cost.** A commit or read of a shard takes a round trip between planes. A holder sends 13 small messages every 10 s. With the first 48 of 1,584 candidates vacant, a caller's
-search took three requests; it advances by 16 in about 0.6 s.
+search took three requests with windows of 16, and takes two with further windows of 64.
 
 **Tests.** `directory_healing` in `zimra-sim`, the end-state check of every seed, `random_faults_preserve_a_fixed_group` in `zimra-replication`, and `lost_voters` on real processes.

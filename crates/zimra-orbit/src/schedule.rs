@@ -218,12 +218,10 @@ impl Schedule {
         self.select_replicas(self.list_preferred_voters(cell, time), is_usable)
     }
 
-    /// Returns all satellites: the previous owner of `cell`, which may hand off late, and then the
-    /// others in the order in which [`Self::select_voters`] tries them at `time`.
+    /// Returns all satellites, in the order in which [`Self::select_voters`] tries them.
     pub fn list_cell_candidates(&self, cell: CellId, time: Timestamp) -> Vec<SatelliteId> {
-        let previous_owner = self.get_tenure(cell, time - self.get_tenure_length()).owner;
         let mut is_listed = vec![false; self.hosts.len()];
-        let preferred = [previous_owner].into_iter().chain(self.list_preferred_voters(cell, time));
+        let preferred = self.list_preferred_voters(cell, time);
         let candidates = preferred.chain(self.get_constellation().list_satellites());
         candidates
             .filter(|it| !std::mem::replace(&mut is_listed[usize::from(it.0)], true))

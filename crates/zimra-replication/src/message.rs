@@ -148,7 +148,9 @@ pub(crate) enum GroupMessage {
     },
     /// Accompanies the grant of a forced vote: the last entry that the sender would commit in place.
     UnmarkedPosition(Position),
-    /// From the holder of a fixed group to a satellite that should have no replica.
+    /// Asks for a `VoterAnnouncement`, if the receiver is the holder.
+    AnnouncementRequest,
+    /// From the holder to a satellite that should have no replica.
     VoterAnnouncement {
         history: History,
     },

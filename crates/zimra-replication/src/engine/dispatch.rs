@@ -206,6 +206,7 @@ impl<M: StateMachine> Engine<M> {
                 replica.handle_history_reply(context, history, is_live);
             }
             GroupMessage::UnmarkedPosition(position) => replica.handle_unmarked_position(position),
+            GroupMessage::AnnouncementRequest => replica.announce_voters(context, &[from]),
             GroupMessage::VoterAnnouncement { history } => {
                 replica.handle_voter_announcement(context, &history)
             }

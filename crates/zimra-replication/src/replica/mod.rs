@@ -1,5 +1,6 @@
 //! One replica of one group: its state, and the transitions that all roles share.
 
+mod announcements;
 mod arbiters;
 mod ballot;
 mod confirmation;
@@ -81,6 +82,7 @@ pub(crate) struct Replica<M> {
     role: RoleState,
     /// When a leader last sent entries, or the replica last changed its role.
     contacted_at: MonotonicTime,
+    announcement_requested_at: MonotonicTime,
     log: Log,
     /// The last committed entry. Entries are applied as soon as they are committed.
     commit: Position,
@@ -121,6 +123,7 @@ impl<M: StateMachine> Replica<M> {
             transferred_lease: None,
             role: RoleState::Leaderless(Election::new(context.now)),
             contacted_at: context.now,
+            announcement_requested_at: context.now,
             log: Log::new(Position::default(), Membership::default()),
             commit: Position::default(),
             minority_suffix: None,
@@ -290,6 +293,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_installation(context),
             self.advance_orphan(context),
             self.query_silent_leader(context),
+            self.request_announcement(context),
             self.proposals.front().map(|proposal| proposal.expires_at),
         ];
         self.schedule_checkpoint(context);

@@ -26,7 +26,7 @@ use crate::log::Position;
 use crate::membership::{Membership, Satellites};
 
 const MAX_WITNESS_COUNT: usize = 128;
-const SCHEDULED_WITNESS_COUNT: usize = 12;
+pub(super) const SCHEDULED_WITNESS_COUNT: usize = 12;
 
 /// The answers that a recovery needs, in ascending order of strictness.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

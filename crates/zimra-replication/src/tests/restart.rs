@@ -160,6 +160,9 @@ fn tombstones_from_an_earlier_orbit_do_not_support_a_recovery() {
     // The witnesses would prevent the recovery too, and so hide a wrong count of the grants.
     set_defect(Some(Defect::RecoverWithoutWitnesses));
     let mut cluster = start_with_tombstones_from_an_earlier_orbit();
+    // So would the holder's announcement, which removes the replica.
+    cluster.intercept =
+        |frame| frame.contains(|it| matches!(it, GroupMessage::AnnouncementRequest));
     cluster.run_for(from_ms(30_000));
     set_defect(None);
     assert_eq!(cluster.statistics.election_count, 0);

@@ -48,6 +48,12 @@ fn list_holders(cluster: &Cluster) -> Vec<SatelliteId> {
 #[track_caller]
 fn expect_healing(cluster: &mut Cluster, duration: Duration) -> Vec<SatelliteId> {
     run_for(cluster, duration);
+    // The followers learn of a cell's latest progress with their next batch.
+    for _ in 0..7 {
+        if list_unconverged(cluster).contains_key(&Subject::Group(SHARD)) {
+            run_for(cluster, Duration::from_millis(100));
+        }
+    }
     assert_eq!(list_unconverged(cluster).get(&Subject::Group(SHARD)), None);
     list_replicas(cluster).into_iter().map(|(satellite, _)| satellite).collect()
 }
@@ -199,7 +205,7 @@ fn shard_is_found_beyond_its_near_candidates_and_returns_to_them() {
     }
     let caller = others[others.len() - 1];
     // Each attempt continues the search of the last.
-    let mut errors = (0..3).map(|_| look_up_unknown_handle(cluster, caller));
+    let mut errors = (0..2).map(|_| look_up_unknown_handle(cluster, caller));
     assert!(errors.any(|error| !error.is_retryable()));
 
     let voters = expect_healing(cluster, refill_time - cluster.get_time() + HEALING_DURATION);

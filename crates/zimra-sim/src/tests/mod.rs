@@ -19,6 +19,7 @@ mod restarts;
 mod rollbacks;
 mod stopped_clocks;
 mod throttled_links;
+mod vacant_slots;
 
 use crate::Report;
 use crate::parameters::{FaultMode, Parameters};

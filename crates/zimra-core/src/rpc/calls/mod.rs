@@ -458,8 +458,9 @@ impl<T> Calls<T> {
             || !is_holder_silent && self.take_token(now.monotonic, call.request.traits);
         if is_allowed {
             self.send_attempt(context, id, call, target, holder);
-            if reported.is_none() && call.failure_count > 0 {
-                let satellites = self.router.start_search(now, target, &call.guesses);
+            if reported.is_none() {
+                let has_failed = call.failure_count > 0;
+                let satellites = self.router.start_search(now, target, &call.guesses, has_failed);
                 let worker = target.to_group(0).select_worker(self.worker_layout);
                 send_voter_queries(context, self.address, target, worker, &satellites);
             }

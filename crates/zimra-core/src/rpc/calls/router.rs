@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::KnownVoters;
-use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, Timestamp};
+use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp};
 
 use super::peers::Peers;
 use super::search::Search;
@@ -23,6 +23,8 @@ const MAX_ENTRY_COUNT: usize = 128 * 1024;
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
 /// A satellite that has sent no frame for this long may have failed and been replaced.
 const SILENCE_DURATION: Duration = Duration::from_millis(1500);
+/// The time in which the callers of a failed holder normally learn of its successor.
+const FAILOVER_DURATION: Duration = Duration::from_secs(1);
 /// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
 /// waits at the two voters that elect the next holder, for as long as an election takes.
 const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
@@ -37,8 +39,8 @@ pub(crate) struct Router {
 
 /// What is known about one target during one tenure.
 struct Entry {
-    /// The scheduled voters, owner first, then the previous owner, which may hand off late. A
-    /// search replaces them with the voters that it finds.
+    /// The scheduled voters that are not retired, owner first, then the previous owner, which may hand
+    /// off late. A search replaces them with the voters that it finds.
     candidates: SmallVec<[SatelliteId; 4]>,
     validity: Range<Timestamp>,
     /// The newest holder that has answered a call, or was reported as elected.
@@ -48,12 +50,12 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(schedule: &Schedule, target: Target, time: Timestamp) -> Self {
+    fn new(schedule: &Schedule, slots: &SlotTable, target: Target, time: Timestamp) -> Self {
         let (candidates, validity) = match target {
             Target::Cell(cell) => {
                 let tenure = schedule.get_tenure(cell, time);
                 let previous = schedule.get_tenure(cell, tenure.start - Duration::from_micros(1));
-                let voters = schedule.select_voters(cell, time, |_| true);
+                let voters = schedule.select_voters(cell, time, |it| !slots.is_retired(it));
                 (voters.into_iter().chain([previous.owner]).collect(), tenure.start..tenure.end)
             }
             Target::Directory(shard) => (
@@ -70,6 +72,7 @@ impl Entry {
 pub(crate) struct Guesses {
     count: usize,
     last: Option<SatelliteId>,
+    started_at: MonotonicTime,
 }
 
 impl Guesses {
@@ -80,6 +83,9 @@ impl Guesses {
         now: Now,
         target: Target,
     ) -> SatelliteId {
+        if self.count == 0 {
+            self.started_at = now.monotonic;
+        }
         let mut guess = router.guess_holder(now, target, self.count);
         if self.last == Some(guess) {
             self.count += 1;
@@ -110,7 +116,7 @@ impl Router {
         if self.entries.len() >= MAX_ENTRY_COUNT {
             self.entries.clear();
         }
-        let create_entry = || Entry::new(&self.schedule, target, now.wall);
+        let create_entry = || Entry::new(&self.schedule, &self.peers.slots, target, now.wall);
         let entry = self.entries.entry(target).or_insert_with(create_entry);
         if !entry.validity.contains(&now.wall) {
             let expired = std::mem::replace(entry, create_entry());
@@ -173,25 +179,29 @@ impl Router {
         }
     }
 
-    /// Returns the satellites to query for the voters of `target`, after the failed `guesses` of a call.
+    /// Returns the satellites to query for the voters of `target`, besides the last of a call's `guesses`.
     ///
-    /// Nothing predicts the moves of a directory shard, so one failure suffices. A cell has left its
-    /// scheduled voters only if all are silent, or decline replicas, which a whole pass of failed
-    /// guesses suggests.
+    /// Nothing predicts the moves of a directory shard, so one failure suffices. A cell's call waits
+    /// out a failover, which would otherwise make all its callers search, unless a whole pass of its
+    /// guesses fails first. A search then continues with every call until it has found a holder.
     pub(crate) fn start_search(
         &mut self,
         now: Now,
         target: Target,
         guesses: &Guesses,
+        has_failed: bool,
     ) -> Vec<SatelliteId> {
-        let Some(entry) = self.entries.get_mut(&target) else {
-            return Vec::new();
+        let Some(entry) = self.entries.get_mut(&target) else { return Vec::new() };
+        let is_due = match (&entry.search, target) {
+            (Some(_), _) => has_failed || entry.last_holder.is_none(),
+            (None, Target::Directory(_)) => has_failed,
+            (None, Target::Cell(_)) => {
+                guesses.count > GUESS_ORDER.len()
+                    || (guesses.count > 2
+                        && now.monotonic >= guesses.started_at + FAILOVER_DURATION)
+            }
         };
-        let mut voters = entry.candidates.iter().take(3);
-        if matches!(target, Target::Cell(_))
-            && guesses.count <= GUESS_ORDER.len()
-            && voters.any(|voter| self.peers.is_responsive(now.monotonic, *voter))
-        {
+        if !is_due {
             return Vec::new();
         }
         entry.search.get_or_insert_default().start_round(&self.schedule, &self.peers, now, target)

@@ -17,6 +17,8 @@ use crate::rpc::wire::{PeerMessage, Target};
 
 /// The least time between two rounds of queries. It exceeds the longest round trip.
 const ROUND_INTERVAL: Duration = ATTEMPT_MARGIN.saturating_mul(2);
+/// The length of each window after the first. The second then reaches across a vacant plane.
+const FAR_WINDOW_LENGTH: usize = 4 * NEAR_CANDIDATE_COUNT;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -39,12 +41,16 @@ impl Search {
         if self.started_at.is_some_and(|time| now.monotonic < time + ROUND_INTERVAL) {
             return Vec::new();
         }
-        let candidates = match target {
+        let mut candidates = match target {
             Target::Cell(cell) => schedule.list_cell_candidates(cell, now.wall),
             Target::Directory(shard) => schedule.list_directory_candidates(shard),
         };
-        let windows = Vec::from_iter(candidates.chunks(NEAR_CANDIDATE_COUNT));
+        candidates.retain(|satellite| !peers.slots.is_retired(*satellite));
+        let (near, far) = candidates.split_at(NEAR_CANDIDATE_COUNT.min(candidates.len()));
+        let windows = Vec::from_iter([near].into_iter().chain(far.chunks(FAR_WINDOW_LENGTH)));
         if let Some(time) = self.started_at.replace(now.monotonic) {
+            // Retirements shorten the list.
+            self.window_index %= windows.len();
             let has_accepted = |index: &usize| {
                 windows[*index].iter().any(|it| peers.has_accepted_since(*it, time))
             };

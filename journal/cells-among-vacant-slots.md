@@ -1,0 +1,20 @@
+# Cells among slots that stay vacant
+
+**Question.** Does a cell keep three voters, hand off and stay reachable when a quarter of the slots is vacant for good? `vacant_slots` in `zimra-sim` tries random
+vacancies, runs of 3, 8 and 20 owners, and whole planes, in both profiles on 1, 3 and 5 hosts.
+
+**Callers.** They guessed substitutes one at a time, and forgot a silent satellite after 3 s. By that arithmetic no caller gets past about a dozen vacant owners. They now use the
+directory's search (directory-healing.md). The options for its start:
+
+| Start | Result |
+|---|---|
+| All three scheduled voters have timed out | In the `full` profile, a caller did not find the cell in two requests beyond 20 vacant owners. A near caller would also start it during an ordinary failover. |
+| Two have | Not tried: a follower that forwards to a failed holder looks silent, so a lost host would make every caller open 16 connections. |
+| After 1 s and two failures, or eight failures | Chosen. |
+
+The previous owner was at first among the queried satellites. It is alive and knows nothing at the start of a run, which would end every search at its first window.
+
+**Leftover replicas.** A replaced voter that returned asked only the two voters that it knew. If those were gone, it kept its replica, with any deleted text, until the schedule brought the cell back.
+It now asks where the group should be. Asking witnesses instead would have been less code, but their tombstones would also delete the last copy of a cell whose current voters are lost.
+
+**Left as it is.** The holder finds vacant owners by suspicion, one in 0.7 s. A tenure of 80 s outlasts even a whole plane of 72.
