@@ -45,4 +45,8 @@ Roll back every disk that has a message or post, to a time after the last record
 serves in both or in neither, and it must serve after a power loss. A record of each write before its acknowledgement would be a third synchronous copy
 ([two-old-disks.md](two-old-disks.md)). Each sign-up and each lease is a record, so this never gives out an account id again, and the backup must be less than one lease old.
 
+**Not closed, found by reasoning.** The shard compares counts, not accounts. Suppose that a history commits an account and loses its lease before the record, a second history from old disks
+issues that index, and the first then returns with a higher lease number than the second's. Its count passes, and it finishes its sign-up. That needs all three voters rolled back and then brought
+forward again, or two histories that serve in turn without a forced recovery between them, whose lease numbers cannot be overtaken.
+
 **Tests.** `zimra-sim/src/tests/rollbacks.rs`. Every simulation also checks that an account id has one handle.

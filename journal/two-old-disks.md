@@ -7,6 +7,8 @@
 **What is safe.** A recovery needs the vote of every voter's satellite, so it keeps all that the third voter has (`write_that_the_third_voter_has_survives_two_old_disks`).
 A running third voter is at most about 600 ms behind. If it was down for long enough to be replaced, running witnesses know the newer membership (superseded-membership.md).
 
+A write that precedes a sign-up or a lease of its cell is missed only until the [directory has recorded that](cell-progress-in-the-directory.md).
+
 **No rule detects the rest.** Compare a power loss of the cluster just before the write with one just after its acknowledgement, followed by the two rollbacks.
 All disks are equal in both, those of arbiters and witnesses included, because only two had the write. The group must recover in the first case, so it does in the second.
 Stopping no satellite changes nothing: cut the two off from all others during the write, which one cutoff must not prevent, and restart only them.

@@ -38,14 +38,15 @@ impl<M: StateMachine> Replica<M> {
         let RoleState::Leaderless(election) = &mut self.role else { return };
         let Some(witnesses) = &mut election.witnesses else { return };
         witnesses.recorded_position = witnesses.recorded_position.max(Some(position));
-        if position > last {
+        if position <= last {
+            election.hasten_campaign(context);
+        } else if std::mem::replace(&mut election.has_found_loss, true) {
+            // The first answer may be the record of a candidate that has just won.
             tracing::error!(
                 ?group,
                 "the log ends at {last:?}, but {position:?} was committed: start a satellite with a \
                  newer replica, or run `zimra recover`"
             );
-        } else {
-            election.hasten_campaign(context);
         }
     }
 

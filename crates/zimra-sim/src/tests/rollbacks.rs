@@ -7,6 +7,7 @@ use zimra_config::ClusterConfig;
 use zimra_protocol::admin::CoreRequest;
 use zimra_protocol::api::{AccountRequest, Response};
 use zimra_protocol::{AccountId, GroupId, PostId, SatelliteId, Token, WorkerAddress};
+use zimra_replication::Role;
 
 use super::failover::{run_for, start_cluster_with};
 use super::forced_recovery::{build_post, find_cell, list_replicas};
@@ -76,10 +77,13 @@ impl Fixture {
 
     /// Returns whether the cell has created an account.
     fn try_sign_up(&mut self) -> bool {
+        self.try_sign_up_at(self.select_entry_satellite())
+    }
+
+    fn try_sign_up_at(&mut self, satellite: SatelliteId) -> bool {
         self.sign_up_count += 1;
         let request =
             build_sign_up_request(&format!("user{}", self.sign_up_count), LATITUDE, self.longitude);
-        let satellite = self.select_entry_satellite();
         let result = send_request(&mut self.cluster, satellite, None, request);
         let Ok(Response::Credentials(credentials)) = result else { return false };
         assert!(self.account_ids.insert(credentials.account_id), "the id names two accounts");
@@ -115,13 +119,16 @@ impl Fixture {
         self.take_backup(satellites)
     }
 
-    fn roll_back_cell(&mut self, backup: &Backup) {
+    fn roll_back_disks(&mut self, backup: &[(SatelliteId, usize)]) {
         self.restore_backup(backup, RESTART_DURATION);
         run_for(&mut self.cluster, ELECTION_DURATION);
     }
 
     fn force_recovery(&mut self) {
-        let satellite = list_replicas(&self.cluster, self.group)[0];
+        self.force_recovery_on(list_replicas(&self.cluster, self.group)[0]);
+    }
+
+    fn force_recovery_on(&mut self, satellite: SatelliteId) {
         let request = CoreRequest::ForceRecovery { group: self.group, previous_lease_number: 0 };
         let _reply =
             self.cluster.send_admin_request(WorkerAddress { satellite, worker: 0 }, request);
@@ -134,7 +141,7 @@ fn cell_on_old_disks_that_lack_an_account_waits_for_a_forced_recovery() {
     let mut fixture = Fixture::new();
     let backup = fixture.back_up_cell();
     assert!(fixture.try_post() && fixture.try_sign_up());
-    fixture.roll_back_cell(&backup);
+    fixture.roll_back_disks(&backup);
     assert!(!fixture.try_sign_up() && !fixture.try_post());
     fixture.force_recovery();
     assert!(fixture.try_sign_up() && fixture.try_post());
@@ -148,22 +155,28 @@ fn cell_on_old_disks_that_lack_a_lease_waits_for_a_forced_recovery() {
     let holder = find_cell(&fixture.cluster).0.satellite;
     fixture.cluster.add_condition(holder, Condition::Stopped, RESTART_DURATION);
     run_for(&mut fixture.cluster, ELECTION_DURATION);
-    fixture.roll_back_cell(&backup);
+    fixture.roll_back_disks(&backup);
     assert!(!fixture.try_post());
     fixture.force_recovery();
     assert!(fixture.try_post());
 }
 
-/// The rollback also removes the first recovery from the arbiters.
+/// The rollbacks remove the first recovery from all arbiters. The directory repairs each of its own.
 #[test]
 fn forced_recovery_learns_of_the_previous_one_from_the_directory() {
     let mut fixture = Fixture::new();
     let backup = fixture.back_up_cell();
+    let directory_backup = fixture.take_backup(fixture.directory.clone());
     assert!(fixture.try_sign_up());
     for _ in 0..2 {
-        fixture.roll_back_cell(&backup);
+        fixture.roll_back_disks(&backup);
+        for voter in directory_backup.chunks(1) {
+            fixture.roll_back_disks(voter);
+        }
+        // The replicas have asked those arbiters meanwhile.
+        fixture.roll_back_disks(&backup);
         fixture.force_recovery();
-        assert!(fixture.try_post() && fixture.try_sign_up());
+        assert!(fixture.try_post());
     }
 }
 
@@ -179,7 +192,7 @@ fn cell_that_serves_from_old_disks_skips_the_accounts_that_the_directory_records
     for &id in &directory[1..] {
         fixture.cluster.add_condition(id, Condition::Stopped, 2 * ELECTION_DURATION);
     }
-    fixture.roll_back_cell(&backup);
+    fixture.roll_back_disks(&backup);
     assert!(fixture.try_post() && !fixture.try_sign_up());
     run_for(&mut fixture.cluster, ELECTION_DURATION);
     assert!((0..5).any(|_| fixture.try_sign_up()));
@@ -192,8 +205,39 @@ fn restarted_cell_serves_its_sessions_while_its_directory_shard_has_no_holder() 
     for &id in &fixture.directory[1..] {
         fixture.cluster.add_condition(id, Condition::Stopped, 2 * ELECTION_DURATION);
     }
-    fixture.roll_back_cell(&backup);
+    fixture.roll_back_disks(&backup);
     let request = AccountRequest::GetProfile { account_id: None };
     let satellite = find_cell(&fixture.cluster).0.satellite;
     assert!(send_request(&mut fixture.cluster, satellite, fixture.token, request).is_ok());
+}
+
+/// They keep their quorum, and reach only each other and the directory.
+#[test]
+fn voters_that_a_forced_recovery_gave_up_resign_at_their_next_sign_up() {
+    let mut fixture = Fixture::new();
+    let holder = find_cell(&fixture.cluster).0.satellite;
+    let replicas = list_replicas(&fixture.cluster, fixture.group);
+    let survivor = replicas.into_iter().find(|&it| it != holder).unwrap();
+    fixture.cluster.add_condition(survivor, Condition::Stopped, 2 * ELECTION_DURATION);
+    run_for(&mut fixture.cluster, 2 * ELECTION_DURATION - RESTART_DURATION);
+    let lost = list_replicas(&fixture.cluster, fixture.group);
+    let satellites = fixture.cluster.schedule.get_constellation().list_satellites();
+    let others = satellites.filter(|it| !lost.contains(it) && !fixture.directory.contains(it));
+    for other in Vec::from_iter(others) {
+        for (id, peer) in lost.iter().flat_map(|&id| [(id, other), (other, id)]) {
+            fixture.cluster.add_condition(id, Condition::LinkCut { peer }, 10 * ELECTION_DURATION);
+        }
+    }
+    run_for(&mut fixture.cluster, 2 * RESTART_DURATION);
+    let count_holders = |fixture: &Fixture| {
+        let cores = fixture.cluster.list_cores();
+        let statuses = cores.filter_map(|(_, core)| core.get_group_status(fixture.group));
+        statuses.filter(|status| status.role == Role::Holder).count()
+    };
+    fixture.force_recovery_on(survivor);
+    assert_eq!(count_holders(&fixture), 2);
+    assert!(!fixture.try_sign_up_at(holder));
+    run_for(&mut fixture.cluster, ELECTION_DURATION);
+    assert_eq!(count_holders(&fixture), 1);
+    assert!(fixture.try_sign_up_at(survivor));
 }

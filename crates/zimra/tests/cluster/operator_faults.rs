@@ -197,7 +197,7 @@ fn recovered_cell_that_is_then_lost_entirely_reuses_no_account_id() {
     }
 }
 
-/// See journal/handle-had-two-owners.md.
+/// See journal/limits-of-unique-ids.md.
 #[test]
 #[should_panic(expected = "the handle has a second owner")]
 fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {

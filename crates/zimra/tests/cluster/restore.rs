@@ -243,7 +243,7 @@ fn copy_of_one_of_three_hosts_starts_only_beside_both_others() {
     environment.expect_success("status --wait-healthy");
 }
 
-/// journal/restore-without-marking.md shows why the cluster cannot recognize such a restore.
+/// journal/limits-of-unique-ids.md shows why the cluster cannot recognize such a restore.
 #[test]
 #[should_panic(expected = "the id of a lost account names another person")]
 fn id_of_a_lost_account_names_nobody_after_an_unmarked_restore_of_a_snapshot() {
