@@ -22,5 +22,8 @@ The longest log wins the recovery again, and keeps in place whatever another sur
 A model tester of this fix found that regression on real processes. The first version also kept a cut-off holder's own entries. Its successor had acknowledged their retries, and the author had deleted them.
 A holder knows that it acknowledged none of its entries, so it omits them again (`recovery_from_a_cut_off_holder_omits_its_last_post_and_reuses_no_id`).
 
-**Open for a learner** that was cut off before the deletion. The archive's erasure names the old number, and only the lost log could map that to the new one. Matching the archive's tombstones by
-sender and key was not tried, for lack of time. Omitting the learner's entries loses acknowledged writes. `lost_deletion_is_repeated_for_a_renumbered_message` is expected to fail.
+**A learner that was cut off before the deletion** had the same fault, and omitting its entries would lose acknowledged writes. The archive's erasure names the old number, but the tombstone keeps the sender and key.
+So before its first batch after a recovery, which empties the lost ones, a partition sends the holders the keys of its records that follow a gap, and deletes those that one has on a tombstone.
+
+Asking by key also finds a record that was deleted before it was archived, for which no batch lists an erasure. The query waits for no holder that is down: a stored batch is on two of the three.
+A deletion that no reachable holder has is lost like any other write. The two tests that match `for_a_renumbered` fail without the query.

@@ -28,6 +28,7 @@ use super::candidates::{count_hosts, list_wider_satellites};
 use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
+use super::renumbered_records::repeat_renumbered_deletions;
 use super::{PartitionId, audit};
 use crate::Service;
 use crate::service::EXPIRY_INTERVAL;
@@ -347,6 +348,7 @@ async fn plan_due_batch(
 async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Result<(), Error> {
     let Some(manifest) = get_partition(service, partition)?.sealed_batch else { return Ok(()) };
     let manifest = &*manifest;
+    Box::pin(repeat_renumbered_deletions(service, partition)).await?;
     let records = service.host.read_cell(partition.cell)?.streams.copy_batch_records(manifest);
     let record_count = records.len() as u64;
     let membership = partition.get_membership(service, &*service.host.read_cell(partition.cell)?);

@@ -103,6 +103,13 @@ pub struct FindErasures {
     pub(super) versions: Range<u64>,
 }
 
+/// Returns the ids of those `keys` that the holder has on a tombstone, in any branch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDeletedKeys {
+    pub(super) partition: PartitionId,
+    pub(super) keys: Vec<(RecordId, IndexedKey)>,
+}
+
 /// Compares the holder's copy with `version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeCopy {
@@ -149,6 +156,7 @@ define_requests! {
         ProbeCopy -> CopyState,
         FindMissingRecords -> Vec<RecordRange>,
         EraseRecords -> (),
+        FindDeletedKeys -> Vec<RecordId>,
         AnnouncePeer -> (),
     }
 }
@@ -194,6 +202,7 @@ pub(crate) async fn handle_worker_call(
             (partition, Some(placement))
         }
         WorkerCall::FindErasures(FindErasures { partition, .. })
+        | WorkerCall::FindDeletedKeys(FindDeletedKeys { partition, .. })
         | WorkerCall::EraseRecords(EraseRecords { partition, .. })
         | WorkerCall::ProbeCopy(ProbeCopy { partition, .. })
         | WorkerCall::ReadBatches(ReadBatches { partition, .. }) => (partition, None),
@@ -293,6 +302,9 @@ fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, Holder
                 Ok(merge_first_erasures(stored.find_erasures(versions)?.into_iter().chain(early)))
             })
             .map(WorkerReply::FindErasures),
+        WorkerCall::FindDeletedKeys(FindDeletedKeys { partition, keys }) => holder
+            .read_partition(partition, 0, |stored| stored.find_deleted_keys(&keys))
+            .map(WorkerReply::FindDeletedKeys),
         WorkerCall::ProbeCopy(ProbeCopy { partition, version }) => holder
             .read_partition(partition, 0, |stored| {
                 Ok(CopyState {

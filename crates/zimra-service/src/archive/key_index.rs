@@ -22,7 +22,7 @@ const MAX_TIMELY_OFFSET_MS: u64 = 600_000;
 pub(super) type KeyHash = ByteArray<16>;
 
 /// What the index needs to know of an idempotency key.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct IndexedKey {
     hash: KeyHash,
     time_ms: Option<u64>,

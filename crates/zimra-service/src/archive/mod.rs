@@ -36,6 +36,7 @@ mod placement;
 mod prefetch;
 mod reader;
 mod reconciliation;
+mod renumbered_records;
 mod repair;
 #[cfg(test)]
 mod tests;

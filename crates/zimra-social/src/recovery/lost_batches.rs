@@ -11,7 +11,7 @@ use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use crate::messaging::EraseMessage;
 use crate::publishing::{DeletePost, start_post_recount};
-use crate::streams::{RecordId, StreamKey, Streams};
+use crate::streams::{RecordId, RecordRef, StreamId, StreamKey, Streams};
 use crate::{CellState, Command, Effects, Table};
 
 /// The ranges of archive versions that belong to no batch of the cell's log.
@@ -52,6 +52,23 @@ pub struct DeleteRecords {
 }
 
 impl Streams {
+    /// Lists the records of `partition` that may be lost ones under new numbers: the undeleted ones
+    /// with a key that follow a gap, until the partition has stored a batch after the last recovery.
+    pub fn list_renumbered_records(
+        &self,
+        partition: u32,
+    ) -> impl Iterator<Item = (RecordId, RecordRef<'_>)> {
+        let version = self.get_partition(partition).map_or(0, |it| it.version);
+        let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
+        let gaps = (version < self.get_version_floor())
+            .then(|| self.gaps.sequences.range((first, 0)..=(last, u64::MAX)));
+        let records = gaps.into_iter().flatten().flat_map(|(&(stream, gap_end), _)| {
+            let records = self.tails.get_tail(stream).map(|it| it.list_records(gap_end..=u64::MAX));
+            records.into_iter().flatten().map(move |(sequence, it)| ((stream, sequence), it))
+        });
+        records.filter(|(_, it)| it.idempotency_key.is_some() && it.get_payload().is_some())
+    }
+
     /// Lists the partitions that the cell does not have, but whose holders may have lost batches.
     pub fn list_unknown_partitions(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
         let ranges = self.gaps.lost_batches.ends.iter();

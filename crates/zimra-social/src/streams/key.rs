@@ -134,7 +134,7 @@ impl StreamId {
     }
 
     /// Returns the range that contains exactly the streams of `owners`.
-    pub(super) fn get_range(owners: RangeInclusive<u32>) -> RangeInclusive<Self> {
+    pub(crate) fn get_range(owners: RangeInclusive<u32>) -> RangeInclusive<Self> {
         let first = Self { owner: *owners.start(), discriminator: 0 };
         first..=Self { owner: *owners.end(), discriminator: u64::MAX }
     }

@@ -47,7 +47,7 @@ checkpoint_fields!(Tails { headers, closed_blocks });
 
 impl Tails {
     /// Returns the tail of a stream that has at least one record, even if that is archived.
-    pub(super) fn get_tail(&self, stream: StreamId) -> Option<Tail<'_>> {
+    pub(crate) fn get_tail(&self, stream: StreamId) -> Option<Tail<'_>> {
         Some(Tail { stream, header: self.headers.get(&stream)?, tails: self })
     }
 
@@ -156,7 +156,7 @@ impl Tails {
 
 /// One stream of [`Tails`].
 #[derive(Clone, Copy)]
-pub(super) struct Tail<'a> {
+pub(crate) struct Tail<'a> {
     pub(super) stream: StreamId,
     header: &'a Header,
     tails: &'a Tails,
@@ -187,7 +187,7 @@ impl<'a> Tail<'a> {
         self.header.watermarks.may_contain_key(self.stream, record)
     }
 
-    pub(super) fn list_records(
+    pub(crate) fn list_records(
         self,
         sequences: RangeInclusive<u64>,
     ) -> impl DoubleEndedIterator<Item = (u64, RecordRef<'a>)> {

@@ -526,17 +526,28 @@ fn text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders() {
     assert_eq!(chat.count_copies("secret"), 0, "the holders keep the text");
 }
 
-/// The repeated request has the command that a recovery from a learner would commit again.
 #[test]
-#[should_panic(expected = "the deleted text is back")]
 fn lost_deletion_is_repeated_for_a_renumbered_message() {
+    check_renumbered_deletion(true);
+}
+
+/// The holders have only ever had its tombstone, so no batch lists an erasure.
+#[test]
+fn lost_deletion_in_the_tail_is_repeated_for_a_renumbered_message() {
+    check_renumbered_deletion(false);
+}
+
+/// The repeated request has the command that a recovery from a learner would commit again.
+fn check_renumbered_deletion(is_text_archived: bool) {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
     chat.archive_texts(&["first"]);
     let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
     let request = chat.build_send("secret");
     let sequence = chat.send_request(&request).unwrap().sequence;
-    chat.archive_texts(&[]);
+    if is_text_archived {
+        chat.archive_texts(&[]);
+    }
     chat.delete_message(sequence).unwrap();
     chat.archive_texts(&[]);
     chat.recover_cell(recover_cell);
