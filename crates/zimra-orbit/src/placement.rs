@@ -8,6 +8,9 @@ use zimra_protocol::hash::{GOLDEN_RATIO_MULTIPLIER, hash_value};
 
 use crate::Schedule;
 
+/// On average. Among this many, three in distinct planes and on distinct hosts are likely.
+const LOW_RANK_SATELLITE_COUNT: u64 = 12;
+
 /// The SplitMix64 output function. Library hashers do not promise a result that never changes.
 pub(crate) fn mix_bits(value: u64) -> u64 {
     let value = value.wrapping_add(GOLDEN_RATIO_MULTIPLIER);
@@ -53,18 +56,36 @@ impl Schedule {
         satellites
     }
 
+    /// Every satellite computes all shards at its start, so the few of the lowest rank are tried first.
     fn compute_archive_satellites(&self, shard: u16) -> [SatelliteId; 3] {
         let constellation = self.get_constellation();
+        let max_rank = (u64::MAX / constellation.get_satellite_count() as u64)
+            .saturating_mul(LOW_RANK_SATELLITE_COUNT);
+        let has_low_rank = |it: &SatelliteId| rank_archive_satellite(shard, *it) <= max_rank;
+        let low_ranks = Vec::from_iter(constellation.list_satellites().filter(has_low_rank));
         select_three(|selected| {
-            constellation.list_satellites().min_by_key(|&satellite| {
-                let plane = constellation.get_plane(satellite);
-                (
-                    selected.iter().any(|other| constellation.get_plane(*other) == plane),
-                    self.shares_host(satellite, selected),
-                    rank_archive_satellite(shard, satellite),
-                )
-            })
+            let compute_key = |&it: &SatelliteId| self.compute_archive_key(shard, it, selected);
+            let are_all_hosts_used = (0..self.parameters.host_count)
+                .all(|host| selected.iter().any(|it| self.get_host(*it) == host));
+            (low_ranks.iter().copied().min_by_key(compute_key))
+                .filter(|it| compute_key(it) <= (false, are_all_hosts_used, max_rank))
+                .or_else(|| constellation.list_satellites().min_by_key(compute_key))
         })
+    }
+
+    /// The satellite with the lowest key is the next holder of `shard` after `selected`.
+    fn compute_archive_key(
+        &self,
+        shard: u16,
+        satellite: SatelliteId,
+        selected: &[SatelliteId],
+    ) -> (bool, bool, u64) {
+        let get_plane = |satellite| self.get_constellation().get_plane(satellite);
+        (
+            selected.iter().any(|other| get_plane(*other) == get_plane(satellite)),
+            self.shares_host(satellite, selected),
+            rank_archive_satellite(shard, satellite),
+        )
     }
 
     /// Selects three distinct satellites from `preferred`, then from the whole constellation.
@@ -105,4 +126,25 @@ fn select_three(select_next: impl Fn(&[SatelliteId]) -> Option<SatelliteId>) -> 
             select_next(&selected[..index]).expect("a constellation has more than 3 satellites");
     }
     selected
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ScheduleParameters;
+
+    #[test]
+    fn archive_satellites_are_those_of_a_search_of_all_satellites() {
+        for host_count in [1, 2, 3, 64] {
+            let parameters = ScheduleParameters { host_count, ..ScheduleParameters::default() };
+            let schedule = Schedule::new(parameters).unwrap();
+            for shard in 0..1024 {
+                let expected = select_three(|selected| {
+                    (schedule.get_constellation().list_satellites())
+                        .min_by_key(|&it| schedule.compute_archive_key(shard, it, selected))
+                });
+                assert_eq!(schedule.get_archive_satellites(shard), expected);
+            }
+        }
+    }
 }
