@@ -1,7 +1,7 @@
 //! Checks that the satellites' data in a data directory belongs to this host and its settings.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -132,6 +132,21 @@ impl Cluster {
         }
         zimra_storage::create_directory_with_mode(&directory, 0o777)?;
         write_atomically(&path, &current.to_json())
+    }
+
+    /// Keeps the satellites of this data directory from starting until the result is dropped.
+    pub fn lock_satellite_data(&self) -> Result<File> {
+        let path = self.directory.get_satellites_directory();
+        zimra_storage::create_directory_with_mode(&path, 0o777)?;
+        let result = File::open(&path).and_then(|file| Ok(file.try_lock().map(|()| file)?));
+        result.with_context(|| format!("cannot lock {}", path.display()))
+    }
+
+    /// Waits until no process holds the result of [`Self::lock_satellite_data`].
+    pub fn wait_for_satellite_data(&self) -> Result<()> {
+        let path = self.directory.get_satellites_directory();
+        let result = File::open(&path).and_then(|file| file.lock_shared());
+        result.with_context(|| format!("cannot lock {}", path.display()))
     }
 
     /// Before the first start of the host with index `host`, when no record can reveal a wrong value,

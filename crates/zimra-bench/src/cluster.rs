@@ -1,7 +1,7 @@
 //! What every benchmark needs of its cluster: the executable, the id cipher and a health check.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use zimra_admin::{AdminClient, Cluster, ClusterStatus};
@@ -11,6 +11,8 @@ use zimra_transport::Role;
 use crate::progress;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PRINT_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Returns the path of the `zimra` binary.
 pub(crate) fn find_executable() -> Result<PathBuf> {
@@ -24,17 +26,36 @@ pub(crate) fn load_cipher(cluster: &Cluster) -> Result<IdCipher> {
     Ok(cipher.with_restore_generation(cluster.config.restore_generation))
 }
 
+/// Unlike an operator's wait, it does not pause for as long as a poll took, which can be seconds.
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
-    let _progress = progress::start_stage(stage, 1);
-    let status = admin.wait_for_status(HEALTH_TIMEOUT, |status| status.healthy).await;
-    ensure!(
-        status.healthy,
-        "the cluster is not healthy after {HEALTH_TIMEOUT:?}: {} satellites are unreachable, {} \
-         groups unavailable and {} under-replicated, and the oldest outbox entry is {} ms old",
-        status.unreachable.len(),
-        status.unavailable.len(),
-        status.under_replicated.len(),
-        status.outbox_age_ms,
-    );
-    Ok(status)
+    let (progress, start) = (progress::start_stage(stage, 1), Instant::now());
+    let mut print_time = PRINT_INTERVAL;
+    loop {
+        let status = admin.get_cluster_status().await;
+        if status.healthy {
+            return Ok(status);
+        }
+        let problems = format!(
+            "{} satellites are unreachable and {} have a fault, {} groups are unavailable, {} \
+             unregistered and {} under-replicated, {} archive shards are under-replicated, and the \
+             oldest outbox entry is {} ms old",
+            status.unreachable.len(),
+            status.faults.len(),
+            status.unavailable.len(),
+            status.unregistered.len(),
+            status.under_replicated.len(),
+            status.under_replicated_archive_shards.len(),
+            status.outbox_age_ms,
+        );
+        ensure!(
+            start.elapsed() < HEALTH_TIMEOUT,
+            "the cluster is not healthy after {HEALTH_TIMEOUT:?}: {problems}"
+        );
+        if progress.is_hidden() && start.elapsed() >= print_time {
+            print_time = start.elapsed() + PRINT_INTERVAL;
+            eprintln!("  after {:.1?}, {problems}", start.elapsed());
+        }
+        progress.set_message(problems);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }

@@ -41,6 +41,7 @@ impl Arguments {
             runtime.block_on(cluster.check_restore(host))?;
             runtime.block_on(cluster.refresh_slots())?;
         }
+        cluster.wait_for_satellite_data()?;
         crate::huge_pages::start_thread()?;
         zimra_node::run(&cluster.directory, satellite, || println!("ready"))
             .with_context(|| format!("satellite {satellite}"))

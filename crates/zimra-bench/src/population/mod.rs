@@ -25,6 +25,9 @@ pub(crate) use self::geography::{Cell, get_centre, get_city, split_evenly};
 use crate::random;
 use crate::scenario::{PopulationParameters, Scenario};
 
+/// Several times the number of cells, so that a search from such an entry rarely takes a step.
+const MAX_FIRST_CELL_COUNT: u32 = 1 << 16;
+
 pub(crate) struct Population {
     pub(crate) parameters: PopulationParameters,
     /// The cells that have ordinary accounts, in order of id.
@@ -32,15 +35,24 @@ pub(crate) struct Population {
     pub(crate) dedicated: DedicatedAccounts,
     /// The end of each element of `cells` in the global indexes: a compact table to search.
     end_indexes: Vec<u32>,
+    /// For each multiple of `1 << index_shift`, the element of `cells` that has that global index.
+    first_cells: Vec<u32>,
+    index_shift: u32,
     seed: u32,
 }
 
 impl Population {
     pub(crate) fn new(scenario: &Scenario, schedule: &Schedule) -> Result<Self> {
         let cells = geography::build_cells(scenario, schedule)?;
+        let end_indexes = Vec::from_iter(cells.iter().map(|cell| cell.accounts.end));
+        let account_count = end_indexes.last().copied().unwrap_or(0);
+        let index_shift = (account_count / MAX_FIRST_CELL_COUNT + 1).next_power_of_two().ilog2();
+        let find_cell = |index| end_indexes.partition_point(|end| *end <= index) as u32;
         let mut population = Self {
+            first_cells: (0..account_count).step_by(1 << index_shift).map(find_cell).collect(),
+            index_shift,
             parameters: scenario.population.clone(),
-            end_indexes: cells.iter().map(|cell| cell.accounts.end).collect(),
+            end_indexes,
             cells,
             dedicated: DedicatedAccounts::default(),
             seed: scenario.seed,
@@ -138,7 +150,11 @@ impl Population {
     }
 
     fn get_account(&self, global_index: u32) -> AccountKey {
-        let cell = &self.cells[self.end_indexes.partition_point(|end| *end <= global_index)];
+        let mut cell_index = self.first_cells[(global_index >> self.index_shift) as usize] as usize;
+        while self.end_indexes[cell_index] <= global_index {
+            cell_index += 1;
+        }
+        let cell = &self.cells[cell_index];
         AccountKey { cell: cell.id, index: global_index - cell.accounts.start }
     }
 

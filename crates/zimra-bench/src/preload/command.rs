@@ -1,6 +1,6 @@
 //! `zimra-bench preload`, and the child process in which `zimra-bench run` does the same.
 //!
-//! The child returns its memory before the satellites start, and can be ended at any moment.
+//! The child returns its memory before the satellites need it, and can be ended at any moment.
 
 use std::io;
 use std::path::PathBuf;
@@ -55,12 +55,13 @@ impl Arguments {
             hosts.len()
         );
         let host = self.host.map_or(Ok(0), |name| cluster.config.find_host(&name))?;
+        let _lock = cluster.lock_satellite_data()?;
         let time = self.start_time.map(|it| Timestamp(0) + Duration::from_secs(it.into()));
         build_scenario(&scenario, &cluster, host, time.unwrap_or_else(clock::get_time))
     }
 }
 
-/// Builds the directories of the new cluster of `plan`.
+/// Builds the directories of the new cluster of `plan`. The caller must have locked them.
 pub(crate) async fn preload_in_child(plan: &RunPlan) -> Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
     let command = command.arg("preload-plan").stdin(Stdio::piped()).kill_on_drop(true);

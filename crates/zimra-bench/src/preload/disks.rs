@@ -1,9 +1,8 @@
 //! [`Disks`]: collects what each satellite of a host stores, and writes it on background threads.
 
-use std::mem;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::thread;
+use std::{iter, mem, thread};
 
 use anyhow::{Context, Error, Result, ensure};
 use rustc_hash::FxHashMap;
@@ -14,7 +13,9 @@ use zimra_service::PartitionImage;
 use zimra_storage::{ARCHIVE_DIRECTORY, ArchiveLoader, SatelliteDirectory, WalLoader};
 
 /// They mostly wait for syncs, of which the file system commits many at once.
-const WRITER_THREAD_COUNT: usize = 128;
+const MAX_THREAD_COUNT: usize = 512;
+/// Bounds the log batches that wait for a thread.
+const QUEUE_LENGTH: usize = 64;
 /// A satellite's log is written in batches of this size.
 const LOG_BATCH_BYTES: usize = 8 * 1024 * 1024;
 /// Its archive is written at the end, or at this size, because each further write costs a compaction.
@@ -74,19 +75,20 @@ impl Disks {
             );
         }
         zimra_admin::raise_descriptor_limit(cluster)?;
-        let (queue, receiver) = mpsc::sync_channel(WRITER_THREAD_COUNT);
+        let (queue, receiver) = mpsc::sync_channel(QUEUE_LENGTH);
         let disks = satellites.iter().map(|id| (*id, Disk::default())).collect();
         let disks = Self { cluster: cluster.clone(), disks, queue, failure: OnceLock::new() };
         writers.for_each(|id| lock(&disks.disks[&id].buffer).writer_count += 1);
         // A satellite without a cell can still have a directory shard.
-        let mut idle_satellites = satellites;
+        let mut idle_satellites = satellites.clone();
         idle_satellites.retain(|id| lock(&disks.disks[id].buffer).writer_count == 0);
         idle_satellites.iter().for_each(|id| lock(&disks.disks[id].buffer).writer_count = 1);
         let receiver = Mutex::new(receiver);
         thread::scope(|scope| {
-            let _end = QueueEnd(&disks);
-            for _ in 0..WRITER_THREAD_COUNT {
-                scope.spawn(|| disks.serve_queue(&receiver));
+            let shares = satellites.chunks(satellites.len().div_ceil(MAX_THREAD_COUNT));
+            let _end = QueueEnd { disks: &disks, thread_count: shares.len() };
+            for share in shares {
+                scope.spawn(|| disks.serve_queue(share, &receiver));
             }
             add_data(&disks)?;
             idle_satellites.into_iter().for_each(|id| disks.finish_writer(id));
@@ -152,9 +154,14 @@ impl Disks {
         self.queue.send(satellite).expect("the receiver outlives the writers");
     }
 
-    fn serve_queue(&self, receiver: &Mutex<Receiver<Option<SatelliteId>>>) {
+    /// First creates the files of `satellites`, whose syncs are quick while no data is ready.
+    fn serve_queue(
+        &self,
+        satellites: &[SatelliteId],
+        receiver: &Mutex<Receiver<Option<SatelliteId>>>,
+    ) {
         let pop_satellite = || lock(receiver).recv().ok().flatten();
-        while let Some(satellite) = pop_satellite() {
+        for satellite in satellites.iter().copied().chain(iter::from_fn(pop_satellite)) {
             let result = self.write_buffer(satellite);
             if let Err(error) =
                 result.with_context(|| format!("cannot preload satellite {satellite}"))
@@ -178,7 +185,8 @@ impl Disks {
             (partitions, buffer.archive_bytes) = (mem::take(&mut buffer.partitions), 0);
         }
         drop(buffer);
-        if log_batches.is_empty() && partitions.is_empty() || self.has_failed() {
+        let is_empty = log_batches.is_empty() && partitions.is_empty();
+        if is_complete && is_empty || self.has_failed() {
             return Ok(());
         }
         let mut files = open_files.take().map_or_else(|| self.create_files(satellite), Ok)?;
@@ -207,11 +215,14 @@ impl Disks {
 }
 
 /// Ends the writing threads when it is dropped, also by a panic.
-struct QueueEnd<'a>(&'a Disks);
+struct QueueEnd<'a> {
+    disks: &'a Disks,
+    thread_count: usize,
+}
 
 impl Drop for QueueEnd<'_> {
     fn drop(&mut self) {
-        (0..WRITER_THREAD_COUNT).for_each(|_| self.0.request_write(None));
+        (0..self.thread_count).for_each(|_| self.disks.request_write(None));
     }
 }
 

@@ -40,8 +40,11 @@ pub(super) async fn run_stages(
     let admin = AdminClient::new(cluster)?;
     let _launcher;
     if is_new {
-        preload::preload_in_child(plan).await?;
+        // The processes are created meanwhile, and then all begin their elections together.
+        let lock = cluster.lock_satellite_data()?;
         _launcher = start_satellites(cluster)?;
+        preload::preload_in_child(plan).await?;
+        drop(lock);
         wait_until_healthy(&admin, "waiting for the cluster").await?;
     } else {
         prepare_joined_cluster(&admin, population, parts).await?;

@@ -27,9 +27,11 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub(super) fn create(path: &Path) -> io::Result<Self> {
+    pub(super) fn create(path: &Path, uses_page_cache: bool) -> io::Result<Self> {
         let file = File::create_new(path)?;
-        enable_direct_io(&file);
+        if !uses_page_cache {
+            enable_direct_io(&file);
+        }
         let buffer = vec![0; MAX_WRITE_BYTES + BLOCK_BYTES].into();
         Ok(Self { file, buffer, length: 0, file_length: 0 })
     }

@@ -72,6 +72,8 @@ pub(crate) struct SegmentLog {
     encoded_batch: Vec<u8>,
     encoded_checksum: Checksum,
     is_sync_failure_injected: bool,
+    /// Whether new segments stay in memory, for a replay that follows at once.
+    pub(crate) uses_page_cache: bool,
     deletion: Option<thread::JoinHandle<Result<(), StorageError>>>,
 }
 
@@ -89,6 +91,7 @@ impl SegmentLog {
             encoded_batch: Vec::new(),
             encoded_checksum: last_checksum,
             is_sync_failure_injected: false,
+            uses_page_cache: false,
             deletion: None,
         }
     }
@@ -185,7 +188,9 @@ impl SegmentLog {
                 let path = get_segment_path(&self.directory, self.current.number);
                 // The file exists if the write of its first batch failed.
                 remove_if_present(&path)?;
-                let appender = wait_for_space(&mut should_wait, || Appender::create(&path));
+                let appender = wait_for_space(&mut should_wait, || {
+                    Appender::create(&path, self.uses_page_cache)
+                });
                 self.appender.insert((appender.describe_error("create", &path)?, path))
             }
         };

@@ -18,7 +18,8 @@ pub struct WalLoader {
 impl WalLoader {
     /// Opens or creates the log in `directory`.
     pub fn open(directory: &SatelliteDirectory) -> Result<Self, StorageError> {
-        let (log, retention, _) = replay_log(&directory.get_path().join(WAL_DIRECTORY))?;
+        let (mut log, retention, _) = replay_log(&directory.get_path().join(WAL_DIRECTORY))?;
+        log.uses_page_cache = true;
         Ok(Self { log, retention })
     }
 
