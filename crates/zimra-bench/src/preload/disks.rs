@@ -17,8 +17,8 @@ const MAX_THREAD_COUNT: usize = 512;
 /// Bounds the log batches that wait for a thread.
 const QUEUE_LENGTH: usize = 64;
 /// A satellite's log is written in batches of this size.
-const LOG_BATCH_BYTES: usize = 8 * 1024 * 1024;
-/// Its archive is written at the end, or at this size, because each further write costs a compaction.
+const LOG_BATCH_BYTES: usize = 1024 * 1024;
+/// Its archive is written when it is complete, or at this size. Each further write costs a compaction.
 const ARCHIVE_BUFFER_BYTES: usize = 128 * 1024 * 1024;
 
 /// The entries of one partition, which the holders on this host share.
@@ -27,13 +27,27 @@ type PartitionEntries = Arc<Vec<(Vec<u8>, Vec<u8>)>>;
 #[derive(Default)]
 struct Buffer {
     log_batches: Vec<Vec<LogRecord>>,
-    /// The next batch.
+    /// The next batch, and its size.
     records: Vec<LogRecord>,
     log_bytes: usize,
     partitions: Vec<PartitionEntries>,
     archive_bytes: usize,
-    /// The writers that have yet to call [`Disks::finish_writer`].
-    writer_count: usize,
+    /// The calls of [`Disks::finish_archived_cell`] that are still to come.
+    archived_cell_count: usize,
+}
+
+impl Buffer {
+    /// Returns whether there was a record.
+    fn close_log_batch(&mut self) -> bool {
+        self.log_bytes = 0;
+        let has_records = !self.records.is_empty();
+        self.log_batches.extend(has_records.then(|| mem::take(&mut self.records)));
+        has_records
+    }
+
+    fn is_archive_due(&self) -> bool {
+        self.archived_cell_count == 0 || self.archive_bytes >= ARCHIVE_BUFFER_BYTES
+    }
 }
 
 struct Files {
@@ -59,11 +73,11 @@ pub(super) struct Disks {
 
 impl Disks {
     /// Creates the directories of the satellites of the host with index `host` from what `add_data`
-    /// adds. `writers` lists a satellite once for each call of [`Self::finish_writer`].
+    /// adds. `holders` lists a satellite once for each call of [`Self::finish_archived_cell`].
     pub(super) fn write_directories(
         cluster: &Cluster,
         host: usize,
-        writers: impl Iterator<Item = SatelliteId>,
+        holders: impl Iterator<Item = SatelliteId>,
         add_data: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<()> {
         let satellites = cluster.list_host_satellites(host);
@@ -78,11 +92,7 @@ impl Disks {
         let (queue, receiver) = mpsc::sync_channel(QUEUE_LENGTH);
         let disks = satellites.iter().map(|id| (*id, Disk::default())).collect();
         let disks = Self { cluster: cluster.clone(), disks, queue, failure: OnceLock::new() };
-        writers.for_each(|id| lock(&disks.disks[&id].buffer).writer_count += 1);
-        // A satellite without a cell can still have a directory shard.
-        let mut idle_satellites = satellites.clone();
-        idle_satellites.retain(|id| lock(&disks.disks[id].buffer).writer_count == 0);
-        idle_satellites.iter().for_each(|id| lock(&disks.disks[id].buffer).writer_count = 1);
+        holders.for_each(|id| lock(&disks.disks[&id].buffer).archived_cell_count += 1);
         let receiver = Mutex::new(receiver);
         thread::scope(|scope| {
             let shares = satellites.chunks(satellites.len().div_ceil(MAX_THREAD_COUNT));
@@ -91,7 +101,7 @@ impl Disks {
                 scope.spawn(|| disks.serve_queue(share, &receiver));
             }
             add_data(&disks)?;
-            idle_satellites.into_iter().for_each(|id| disks.finish_writer(id));
+            satellites.iter().for_each(|id| disks.update_buffer(*id, Buffer::close_log_batch));
             anyhow::Ok(())
         })?;
         disks.failure.into_inner().map_or(Ok(()), Err)
@@ -107,12 +117,7 @@ impl Disks {
                 self.update_buffer(satellite, |buffer| {
                     buffer.log_bytes += record.payload.len();
                     buffer.records.push(record.clone());
-                    let is_full = buffer.log_bytes >= LOG_BATCH_BYTES;
-                    if is_full {
-                        buffer.log_batches.push(mem::take(&mut buffer.records));
-                        buffer.log_bytes = 0;
-                    }
-                    is_full
+                    buffer.log_bytes >= LOG_BATCH_BYTES && buffer.close_log_batch()
                 });
             }
         }
@@ -128,17 +133,17 @@ impl Disks {
                 self.update_buffer(satellite, |buffer| {
                     buffer.partitions.push(entries.clone());
                     buffer.archive_bytes += size_bytes;
-                    buffer.archive_bytes >= ARCHIVE_BUFFER_BYTES
+                    buffer.is_archive_due()
                 });
             }
         }
     }
 
-    /// Completes the directory of `satellite` if no other writer remains.
-    pub(super) fn finish_writer(&self, satellite: SatelliteId) {
-        self.update_buffer(satellite, |buffer| {
-            buffer.writer_count -= 1;
-            buffer.writer_count == 0
+    /// Records that all partitions of a cell were added, some of which `holder` may store.
+    pub(super) fn finish_archived_cell(&self, holder: SatelliteId) {
+        self.update_buffer(holder, |buffer| {
+            buffer.archived_cell_count -= 1;
+            buffer.archived_cell_count == 0
         });
     }
 
@@ -161,7 +166,8 @@ impl Disks {
         receiver: &Mutex<Receiver<Option<SatelliteId>>>,
     ) {
         let pop_satellite = || lock(receiver).recv().ok().flatten();
-        for satellite in satellites.iter().copied().chain(iter::from_fn(pop_satellite)) {
+        let satellites = satellites.iter().copied().chain(iter::from_fn(pop_satellite));
+        for satellite in satellites.filter(|_| !self.has_failed()) {
             let result = self.write_buffer(satellite);
             if let Err(error) =
                 result.with_context(|| format!("cannot preload satellite {satellite}"))
@@ -174,30 +180,24 @@ impl Disks {
     fn write_buffer(&self, satellite: SatelliteId) -> Result<()> {
         let disk = &self.disks[&satellite];
         let mut open_files = lock(&disk.files);
+        let files = match &mut *open_files {
+            Some(files) => files,
+            files => files.insert(self.create_files(satellite)?),
+        };
         let mut buffer = lock(&disk.buffer);
-        let is_complete = buffer.writer_count == 0;
-        let mut log_batches = mem::take(&mut buffer.log_batches);
-        if is_complete && !buffer.records.is_empty() {
-            log_batches.push(mem::take(&mut buffer.records));
-        }
-        let mut partitions = Vec::new();
-        if is_complete || buffer.archive_bytes >= ARCHIVE_BUFFER_BYTES {
+        let (log_batches, mut partitions) = (mem::take(&mut buffer.log_batches), Vec::new());
+        if buffer.is_archive_due() {
             (partitions, buffer.archive_bytes) = (mem::take(&mut buffer.partitions), 0);
         }
+        let is_archive_complete = buffer.archived_cell_count == 0;
         drop(buffer);
-        let is_empty = log_batches.is_empty() && partitions.is_empty();
-        if is_complete && is_empty || self.has_failed() {
-            return Ok(());
-        }
-        let mut files = open_files.take().map_or_else(|| self.create_files(satellite), Ok)?;
         log_batches.into_iter().try_for_each(|records| files.log.write_records(records))?;
         let entries = partitions.iter().flat_map(|entries| entries.iter());
-        let entries = entries.map(|(key, value)| (&key[..], &value[..])).collect();
-        if is_complete {
+        let entries = Vec::from_iter(entries.map(|(key, value)| (&key[..], &value[..])));
+        if is_archive_complete {
             files.archive.finish(entries)?;
-        } else {
+        } else if !entries.is_empty() {
             files.archive.write_entries(entries)?;
-            *open_files = Some(files);
         }
         Ok(())
     }

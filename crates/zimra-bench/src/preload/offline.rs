@@ -24,7 +24,7 @@ use zimra_social::{CellState, Command, Outcome};
 use super::disks::Disks;
 use super::identity::compute_attempt;
 use super::items::{Content, ItemSource};
-use super::{BLOCK_ACCOUNT_COUNT, list_blocks, start_progress};
+use super::{list_blocks, start_progress};
 use crate::cluster::load_cipher;
 use crate::population::{AccountBlock, Population};
 
@@ -41,8 +41,8 @@ struct CellJob {
     account_count: u32,
     voters: [SatelliteId; 3],
     content: Content,
-    /// The voters and archive holders on this host.
-    satellites: BTreeSet<SatelliteId>,
+    /// The archive holders on this host.
+    holders: BTreeSet<SatelliteId>,
 }
 
 struct Builder<'a> {
@@ -67,8 +67,8 @@ pub(super) fn build_host(
     };
     let (attempt, shard_count) =
         (compute_attempt(population, time), cluster.config.directory_shard_count);
-    let writers = jobs.iter().flat_map(|job| job.satellites.iter().copied());
-    Disks::write_directories(cluster, host, writers, |disks| {
+    let holders = jobs.iter().flat_map(|job| job.holders.iter().copied());
+    Disks::write_directories(cluster, host, holders, |disks| {
         let progress = start_progress("preloading", population, &list_cells(|_| true));
         let cells = population.list_cell_ids();
         for image in ReplicaImage::build_directory(&cluster.schedule, shard_count, &cells, attempt)
@@ -92,25 +92,24 @@ fn plan_jobs(
     let plan_job = |cell| {
         let account_count = population.count_accounts(cell);
         let voters = ReplicaImage::select_voters(schedule, cell, time);
-        let mut satellites = PartitionImage::list_cell_holders(schedule, cell, account_count);
-        satellites.extend(voters);
-        satellites.retain(is_local);
+        let mut holders = PartitionImage::list_cell_holders(schedule, cell, account_count);
+        holders.retain(is_local);
         let content = if voters.iter().any(is_local) { Content::All } else { Content::Records };
-        (!satellites.is_empty()).then_some(CellJob {
+        (content == Content::All || !holders.is_empty()).then_some(CellJob {
             cell,
             account_count,
             voters,
             content,
-            satellites,
+            holders,
         })
     };
     let mut jobs: Vec<_> =
         population.list_cell_ids().into_par_iter().filter_map(plan_job).collect();
-    // The largest cells take longest. The others complete one archive shard after another, so that
-    // the disk writes throughout.
+    // Cells with several partitions take longest. The others complete one archive shard after
+    // another, so that the disk writes throughout.
     jobs.sort_by_cached_key(|job| {
         let shard = select_first_archive_shard(job.cell, cluster.config.archive_shard_count);
-        (Reverse(job.account_count / BLOCK_ACCOUNT_COUNT), shard)
+        (Reverse((find_partition(job.account_count) > 0).then_some(job.account_count)), shard)
     });
     jobs
 }
@@ -146,10 +145,10 @@ impl Builder<'_> {
             }
             _ => self.build_large_cell(job, &blocks)?,
         };
+        job.holders.iter().for_each(|holder| self.disks.finish_archived_cell(*holder));
         if job.content == Content::All {
             self.disks.add_replica(ReplicaImage::from_cell(&state, self.attempt, job.voters));
         }
-        job.satellites.iter().for_each(|satellite| self.disks.finish_writer(*satellite));
         self.progress.inc(job.account_count.into());
         if blocks.len() > 1 {
             discard_state(state);
@@ -205,7 +204,7 @@ impl Builder<'_> {
         for batches in steps {
             apply_batches(&mut state, batches)?;
             let owner = state.get_account_count();
-            let open_number = StreamId { owner, discriminator: 0 }.get_partition();
+            let open_number = find_partition(owner);
             let end_number = open_number + u32::from(owner == job.account_count);
             for number in mem::replace(&mut next_number, end_number)..end_number {
                 if state.streams.get_partition(number).is_some() {
@@ -217,6 +216,11 @@ impl Builder<'_> {
         }
         Ok(state)
     }
+}
+
+/// Returns the number of the partition with the streams of the account whose index is `owner`.
+fn find_partition(owner: u32) -> u32 {
+    StreamId { owner, discriminator: 0 }.get_partition()
 }
 
 fn apply_batches(state: &mut CellState, batches: Vec<ImportBatch>) -> Result<()> {

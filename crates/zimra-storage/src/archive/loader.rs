@@ -39,7 +39,7 @@ impl ArchiveLoader {
         result.map_err(|failure| self.describe_failure(failure))
     }
 
-    /// Writes the last `entries`, and closes the store.
+    /// Writes the last `entries`, and closes the store. A repeat without entries does nothing.
     pub fn finish(&mut self, mut entries: Vec<Entry<'_>>) -> Result<(), StoreError> {
         let result = self.write_last_entries(&mut entries);
         result.map_err(|failure| self.describe_failure(failure))
