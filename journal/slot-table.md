@@ -37,3 +37,17 @@ For the same reason `retire` demands two other copies: the retirement is the one
 - **No copy at the operator.** A new satellite deletes a disk of an older generation. An operator's newer table, sent into a cluster that was restored from a backup, would have deleted that backup's disks.
 - **Deleting, not renaming,** the retired disk: no procedure can use it again, and it would keep deleted text for ever.
 - **Pull on a differing digest**, not a push of each change: lost frames need no further mechanism, and equal tables cost nine bytes a handshake and no timer.
+
+## Results
+
+Debug builds on a shared 32-core machine.
+
+| Run | Result |
+|---|---|
+| `turnover.toml` | All 32 satellites were destroyed within about a minute, with 7 or 8 slots vacant. P1-P5 were kept with no error, the longest write took 0.9 s, and no preloaded record was missing. |
+| `--turnover` before shards and partitions healed | 23 of 24 seeds failed. |
+| `--turnover` since | 400 of 400 seeds passed, with 28,240 other faults. |
+| `retire` and `admit` on 1,584 idle satellites | 3 s and 2 s |
+
+The simulator's first condition for the next destruction was the end-state check of the archive, and 13 of 400 seeds failed it with a *fourth* copy. A former holder drops its copy after
+an audit, which may be ten minutes away. A surplus copy is no reason to wait, so the condition now reads only the holders; the end of each run still demands exactly three.

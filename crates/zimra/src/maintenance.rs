@@ -134,7 +134,7 @@ impl RecoverArguments {
                 Ok(false) => {}
                 Err(error) if is_recovered => println!(
                     "Its archive was not checked ({error:#}). Repeat this command once the lost \
-                     satellites run again, on any disk."
+                     satellites are retired or run again, on any disk."
                 ),
                 Err(error) => {
                     return Err(error.context(format!("cannot check the archive of {name}")));
@@ -143,7 +143,9 @@ impl RecoverArguments {
         }
         ensure!(is_recovered, "{name} is available and needs no recovery");
         if shard.is_some() {
-            println!("It permits new cells once the lost satellites run again, on any disk.");
+            println!(
+                "It permits new cells once the lost satellites are retired or run again, on any disk."
+            );
         }
         Ok(())
     }

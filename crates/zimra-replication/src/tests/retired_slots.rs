@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zimra_protocol::{SatelliteId, Slot, SlotTable};
 
 use super::harness::{Cluster, build_placement, from_ms};
-use super::superseded::start_with_missed_retirement;
+use super::superseded::revive_old_voters_while_current_ones_are_down;
 
 const RETIRED: Slot = Slot { generation: 0, is_retired: true, host_generation: 0 };
 const REFILLED: Slot = Slot { generation: 1, is_retired: false, host_generation: 0 };
@@ -70,11 +70,7 @@ fn recovery_waits_for_no_retired_witness_or_arbiter() {
 
 #[test]
 fn stale_table_does_not_skip_the_new_satellites_that_have_the_group() {
-    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
-    (3..6).for_each(|node| cluster.crash(node));
-    cluster.restart_with_old_disk(1, 0);
-    cluster.restart_with_old_disk(2, operation_counts[2]);
-    cluster.restart(0);
+    let mut cluster = revive_old_voters_while_current_ones_are_down();
     set_slots(&mut cluster, 0..3, 3..5, RETIRED);
     set_slots(&mut cluster, 6..7, 3..5, REFILLED);
     cluster.run_for(from_ms(35_000));

@@ -8,7 +8,7 @@ use crate::{Config, Role};
 
 /// Returns a group that has moved from nodes 0 to 2 to nodes 3 to 5 while `stop_node` kept node 0
 /// from noticing, and the length of each first disk before that.
-pub(super) fn start_with_missed_retirement(
+fn start_with_missed_retirement(
     hosts: [u16; 7],
     stop_node: fn(&mut Cluster, usize),
 ) -> (Cluster, [usize; 3]) {
@@ -27,6 +27,16 @@ pub(super) fn start_with_missed_retirement(
     cluster.run_for(from_ms(1000));
     cluster.statistics = Default::default();
     (cluster, operation_counts)
+}
+
+/// Of the old voters, node 0 missed the move, node 1 has an empty disk and node 2 an old one.
+pub(super) fn revive_old_voters_while_current_ones_are_down() -> Cluster {
+    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
+    (3..6).for_each(|node| cluster.crash(node));
+    cluster.restart_with_old_disk(1, 0);
+    cluster.restart_with_old_disk(2, operation_counts[2]);
+    cluster.restart(0);
+    cluster
 }
 
 #[track_caller]
@@ -56,11 +66,7 @@ fn rolled_back_replica_removes_itself_although_no_former_voter_knows_the_group()
 
 #[test]
 fn superseded_membership_waits_while_the_current_voters_are_unreachable() {
-    let (mut cluster, operation_counts) = start_with_missed_retirement([0; 7], Cluster::crash);
-    (3..6).for_each(|node| cluster.crash(node));
-    cluster.restart_with_old_disk(1, 0);
-    cluster.restart_with_old_disk(2, operation_counts[2]);
-    cluster.restart(0);
+    let mut cluster = revive_old_voters_while_current_ones_are_down();
     cluster.run_for(from_ms(35_000));
     assert_eq!(cluster.statistics.election_count, 0);
     assert_eq!(cluster.get_status(0).unwrap().waiting_for, [3, 4, 5].map(SatelliteId));
