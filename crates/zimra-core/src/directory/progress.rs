@@ -98,8 +98,7 @@ impl ProgressRecorder {
             if lacks_accounts || recorded > current {
                 // After a skip, the next lease starts the work that follows a loss.
                 let next_lease_number = recorded.lease_number.max(lease_number + 1);
-                let now = self.worker.get_time().monotonic;
-                self.groups.engine.borrow_mut().end_lease_before(now, group, next_lease_number);
+                self.groups.engine.borrow_mut().end_lease_before(group, next_lease_number);
                 return Err(ErrorCode::NotHolder.into());
             }
             self.accepted.borrow_mut().insert(group, recorded);

@@ -31,13 +31,7 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Ends this satellite's lease if its number is below `lease_number`.
-    pub fn end_lease_before(
-        &mut self,
-        now: MonotonicTime,
-        group: GroupId,
-        lease_number: LeaseNumber,
-    ) {
-        self.set_time(now);
+    pub fn end_lease_before(&mut self, group: GroupId, lease_number: LeaseNumber) {
         self.update_replica(group, |replica, context| {
             replica.handle_stale_term(context, lease_number);
         });
