@@ -53,7 +53,19 @@ I had expected the build to be the limit. The recovery was: the launcher compete
 spread over 8-14 s, and early satellites repeated their elections. The build's disk was idle at first and its processors at the end, because a
 satellite's archive waited for its last replica.
 
-RESULTS
+All runs after that, in seconds from the command's start to the end of the build, and to the line `warming up`. The load begins 1 s after that line.
+The build had thin LTO and 16 code generation units. 0.5.0 was not run again beside it.
+
+| Case | Build | Warm-up |
+|---|---|---|
+| `peak.toml` at scale 0.025, the machine's first run | 10.9 | 25.6 |
+| The same, later runs | 7.8, 8.4, 8.6 | 18.0, 17.4, 18.1 |
+| `hot_cell.toml` | 10.5, 10.8, 10.4 | 18.4, 19.1, 18.7 |
+| `peak.toml` at scale 0.04 through gateways | 15.1, 15.8 | 27.9, 26.6 |
+
+The build of a million now writes at the disk's rate for 6 of its 8 s. The recovery keeps all cores busy, so only cheaper elections and fewer
+handshakes can shorten it. A start now logs about 1,300 warnings instead of 200; where I looked, they were slow turns. A machine's first run is slower, probably because its memory
+is touched for the first time: its sample has more CPU time for the same work. The runs were ended at the warm-up.
 
 One of 64 hosts at scale 1 built 4.6 million accounts' records and 0.5 GB of logs with 917 s of CPU time, and a peak of 7.4 GB
 of memory on 32 threads. One copy of the whole population has about 120 GB (extrapolated). Most of that time should be the follows of all 40 million accounts; an exchange between
