@@ -169,6 +169,7 @@ mod tests {
 
     fn create_satellite(id: SatelliteId, is_draining: bool) -> SatelliteStatus {
         SatelliteStatus {
+            histograms: Default::default(),
             id,
             plane: 0,
             slot: 0,

@@ -11,6 +11,7 @@ mod clock_offsets;
 mod cluster;
 mod compare;
 mod distributed_check;
+mod empty_cluster;
 mod encoded_values;
 mod faults;
 mod generator;

@@ -12,13 +12,15 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_admin::AdminClient;
 use zimra_protocol::admin::{
-    AdminRequest, AdminResponse, LeaseEvent, NodeStatus, ReplicaFilter, TimedLeaseEvent,
+    AdminRequest, AdminResponse, HistogramKey, LeaseEvent, NodeStatus, ReplicaFilter,
+    TimedLeaseEvent,
 };
-use zimra_protocol::{SatelliteId, Timestamp};
+use zimra_protocol::{Histogram, SatelliteId, Timestamp};
 
 use crate::clock;
 use crate::clock_offsets::ClockOffsets;
 
+pub(crate) const MEMORY_GAUGE_SUFFIX: &str = "_memory_bytes";
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// Waking all satellites of a machine at once would delay the measured requests.
 const POLL_SPREAD: Duration = Duration::from_secs(4);
@@ -52,6 +54,10 @@ pub(crate) struct SatelliteLog {
     pub(crate) totals: BTreeMap<String, u64>,
     /// The highest value of each gauge, and the highest increase a second of each counter.
     pub(crate) peaks: BTreeMap<String, f64>,
+    /// The samples that each histogram has gained.
+    pub(crate) histograms: BTreeMap<HistogramKey, Histogram>,
+    /// The gauges of memory at the last poll.
+    pub(crate) memory_gauges: BTreeMap<String, u64>,
     pub(crate) footprints: Vec<Footprint>,
     pub(crate) restart_count: usize,
     #[serde(skip)]
@@ -171,11 +177,18 @@ impl SatelliteLog {
 
     fn add_status(&mut self, time: Timestamp, status: NodeStatus) {
         self.footprints.push(Footprint::new(time, &status));
+        self.memory_gauges = status.metrics.clone();
+        self.memory_gauges.retain(|name, _| name.ends_with(MEMORY_GAUGE_SUFFIX));
         let previous = self.last_status.replace((time, status.clone()));
         let Some((previous_time, mut previous)) = previous else { return };
         if previous.pid != status.pid {
             self.restart_count += 1;
             previous.metrics.clear();
+            previous.histograms.clear();
+        }
+        for (key, histogram) in status.histograms {
+            let earlier = previous.histograms.remove(&key).unwrap_or_default();
+            self.histograms.entry(key).or_default().add_increase(&earlier, &histogram);
         }
         let interval_s = (time - previous_time).max(MIN_RATE_INTERVAL).as_secs_f64();
         for (name, value) in status.metrics {
@@ -210,6 +223,7 @@ mod tests {
                 is_draining: false,
                 replicas: Vec::new(),
                 metrics: [("requests_total".to_owned(), value)].into(),
+                histograms: BTreeMap::new(),
             };
             log.add_status(Timestamp(time_s * 1_000_000), status);
         }

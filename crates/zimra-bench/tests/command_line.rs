@@ -82,6 +82,20 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
         assert!(report["metrics"][format!("per_operation.{name}")].as_f64() > Some(0.0), "{name}");
     }
     assert!(report["metrics"]["hosts.steal_cores"].is_number());
+    let parts = ["cell_state", "caches", "logs", "archive", "connections", "workers", "allocator"];
+    let names = [
+        "empty_cluster.cores",
+        "above_empty.memory.total_mb",
+        "thread_lateness.workers.count",
+        "thread_lateness.wal.count",
+        "confirmation_round_trip.p50_ms",
+    ];
+    for name in names.map(String::from).into_iter().chain(parts.map(|it| format!("memory.{it}_mb")))
+    {
+        assert!(report["metrics"][&name].as_f64() > Some(0.0), "{name}");
+    }
+    let accounted_percent = report["metrics"]["above_empty.memory.accounted_percent"].as_f64();
+    assert!((Some(80.0)..Some(110.0)).contains(&accounted_percent), "{accounted_percent:?}");
 
     assert_command(directory, "check valid", 0, "were kept");
     remove_second_copies(&directory.join("valid"), &directory.join("invalid"));
@@ -97,6 +111,7 @@ fn phase_multiplies_one_kind_and_followers_find_a_refused_post() {
         scale = 0.00002
         warmup_s = 1
         duration_s = 4
+        empty_cluster_s = 0
         cluster.limits.account_writes = { per_second = 0.08, burst = 1 }
         load.phases = [{ at_s = 0, duration_s = 4, multipliers = { sends = 0, feed_loads = 4 } }]
         [population]

@@ -7,14 +7,19 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::Response;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use zimra_admin::{ClusterStatus, SatelliteStatus};
+use zimra_protocol::admin::HistogramKey;
 
 use crate::Console;
+
+/// Each is also a bound of the satellites' finer buckets.
+const BUCKET_BOUNDS_S: [f64; 7] =
+    [0.001024, 0.004096, 0.016384, 0.065536, 0.262144, 1.048576, f64::INFINITY];
 
 pub(crate) async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
     let (status, _) = console.poller.lock().await.get_status().await;
@@ -78,11 +83,48 @@ impl Collector for SatelliteCollector {
         let names = self.0.satellites.iter().flat_map(|satellite| satellite.metrics.keys());
         BTreeSet::from_iter(names).into_iter().try_for_each(|name| {
             self.encode_family(encoder, name, |satellite| satellite.metrics.get(name).copied())
+        })?;
+        self.encode_histograms(encoder, "thread_lateness_seconds", |key| match key {
+            HistogramKey::ThreadLateness(thread) => Some(vec![("thread", thread)]),
+            HistogramKey::ConfirmationRoundTrip => None,
+        })?;
+        self.encode_histograms(encoder, "confirmation_round_trip_seconds", |key| {
+            (*key == HistogramKey::ConfirmationRoundTrip).then(Vec::new)
         })
     }
 }
 
 impl SatelliteCollector {
+    /// Encodes each histogram for which `get_labels` returns labels as the metric `name`.
+    fn encode_histograms(
+        &self,
+        encoder: &mut DescriptorEncoder,
+        name: &str,
+        get_labels: impl Fn(&HistogramKey) -> Option<Vec<(&str, &str)>>,
+    ) -> fmt::Result {
+        let help = name.replace('_', " ");
+        let mut family = encoder.encode_descriptor(name, &help, None, MetricType::Histogram)?;
+        for satellite in &self.0.satellites {
+            let id = satellite.id.to_string();
+            for (key, histogram) in &satellite.histograms {
+                let Some(labels) = get_labels(key) else { continue };
+                let labels =
+                    [vec![("satellite", &*id), ("host", &satellite.host)], labels].concat();
+                let mut buckets = BUCKET_BOUNDS_S.map(|bound_s| (bound_s, 0));
+                for (bound, count) in histogram.list_buckets() {
+                    buckets[BUCKET_BOUNDS_S
+                        .partition_point(|it| *it < bound.as_micros() as f64 / 1e6)]
+                    .1 += count;
+                }
+                let (sum_s, count) =
+                    (histogram.get_sum().as_secs_f64(), buckets.iter().map(|it| it.1).sum());
+                (family.encode_family(&labels)?)
+                    .encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Encodes the metric `name` of each satellite for which `get_value` returns a value.
     fn encode_family(
         &self,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::prefetch::PrefetchBatch;
-use zimra_protocol::{GroupId, RecoveryOrder, StateMachine};
+use zimra_protocol::{GroupId, MemoryPart, RecoveryOrder, StateMachine};
 use zimra_social::{Applied, CellState, Command};
 
 use crate::directory::{DirectoryEntry, DirectoryState};
@@ -68,6 +68,7 @@ impl StateMachine for GroupState {
     }
 
     fn apply_command(&mut self, command: &Bytes) -> GroupOutput {
+        let _scope = MemoryPart::CellState.enter_scope();
         match self {
             Self::Directory(state) => GroupOutput::Directory(state.apply_claim(command)),
             Self::Cell(state) if *command != ACTIVATE_COMMAND => {
@@ -117,6 +118,7 @@ impl StateMachine for GroupState {
     }
 
     fn load_chunk(&mut self, chunk: &Bytes) -> Result<(), DecodeError> {
+        let _scope = MemoryPart::CellState.enter_scope();
         match self {
             Self::InactiveCell(_) => {
                 self.activate_cell();

@@ -9,8 +9,8 @@ use futures::future::LocalBoxFuture;
 use rand::RngCore;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    AccountKey, CellId, Error, ErrorCode, GroupId, JobPool, MonotonicTime, Now, Priority,
-    SatelliteId, SlotTable, WorkClass, WorkerAddress, codec,
+    AccountKey, CellId, Error, ErrorCode, GroupId, JobPool, MemoryPart, MonotonicTime, Now,
+    Priority, SatelliteId, SlotTable, WorkClass, WorkerAddress, codec,
 };
 use zimra_service::{
     CallOptions, CellCall, CellProgress, CellReplica, CellReply, Host, KnownCells, Permit,
@@ -90,8 +90,10 @@ impl Host for WorkerHost {
         priority: Priority,
     ) -> HostFuture<(Outcome, Receipt)> {
         let group = self.groups.get_served_group(cell);
-        let proposal =
-            group.map(|group| self.groups.propose_command(group, codec::encode(command), priority));
+        let proposal = group.map(|group| {
+            let _scope = MemoryPart::Logs.enter_scope();
+            self.groups.propose_command(group, codec::encode(command), priority)
+        });
         Box::pin(async move {
             match proposal.ok_or(ErrorCode::NotHolder)?.await? {
                 ProposalResult::Cell(outcome, receipt) => Ok((outcome, receipt)),

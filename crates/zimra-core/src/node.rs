@@ -15,8 +15,8 @@ use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatu
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{
-    Error, GroupId, LEASES_PER_RECOVERY, LogOperation, LogRecord, MonotonicTime, Now, SatelliteId,
-    WorkerAddress,
+    Error, GroupId, Histogram, LEASES_PER_RECOVERY, LogOperation, LogRecord, MemoryPart,
+    MonotonicTime, Now, SatelliteId, WorkerAddress,
 };
 use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
@@ -90,8 +90,10 @@ impl NodeCore {
             config;
         let (tasks, mut random) = (LocalPool::new(), ChaCha12Rng::from_seed(seed));
         let staging_bytes_per_second = replication.early_staging_bytes_per_second;
-        let mut engine =
-            Engine::new(replication, address.satellite, random.random(), records, now.monotonic)?;
+        let mut engine = {
+            let _scope = MemoryPart::Logs.enter_scope();
+            Engine::new(replication, address.satellite, random.random(), records, now.monotonic)?
+        };
         engine.set_hosts(schedule.get_hosts());
         for (group, founders) in list_directory_groups(&cluster, &schedule, address) {
             engine.ensure_fixed_group(now.monotonic, group, founders);
@@ -281,6 +283,11 @@ impl NodeCore {
         self.get_status().list_metrics()
     }
 
+    /// Returns the round trips of the requests that confirm a lease for reads.
+    pub fn get_confirmation_round_trips(&self) -> Histogram {
+        self.groups.engine.borrow().get_confirmation_round_trips().clone()
+    }
+
     /// Returns the groups with a local replica, in ascending order.
     pub fn list_groups(&self) -> Vec<GroupId> {
         self.groups.engine.borrow().list_groups()
@@ -321,6 +328,7 @@ impl NodeCore {
 
     /// Returns whether the engine refused a command, which wakes a task.
     fn advance_engine(&self, now: MonotonicTime) -> bool {
+        let _scope = MemoryPart::Logs.enter_scope();
         let (mut engine, mut proposals) =
             (self.groups.engine.borrow_mut(), self.groups.proposals.borrow_mut());
         let is_any_refused = proposals.submit_proposals(now, &mut engine, &self.worker.counters);
@@ -366,6 +374,7 @@ impl NodeCore {
                 }))
             }
             Input::LogSynced { batch_number } => {
+                let _scope = MemoryPart::Logs.enter_scope();
                 groups.engine.borrow_mut().handle_synced(worker.get_time().monotonic, batch_number);
             }
             Input::CheckpointRequested(group) => {
@@ -423,6 +432,7 @@ impl NodeCore {
                         relay_routes.relay_replication(from);
                     }
                     let message = frame.slice_ref(message);
+                    let _scope = MemoryPart::Logs.enter_scope();
                     self.groups.engine.borrow_mut().handle_message(now, from, message)?;
                 }
                 PeerMessage::HolderCall(caller, route, body) => {

@@ -11,10 +11,10 @@ use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
 use zimra_core::Input;
 use zimra_protocol::admin::{
-    AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, NodeStatus,
-    ReplicaFilter, ReplicaStatus,
+    AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, HistogramKey,
+    NodeStatus, ReplicaFilter, ReplicaStatus,
 };
-use zimra_protocol::{Error, ErrorCode, GroupId, SatelliteId, SlotTable, Timestamp};
+use zimra_protocol::{Error, ErrorCode, GroupId, Histogram, SatelliteId, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -36,6 +36,7 @@ pub(crate) enum Message {
         replicas: Vec<ReplicaStatus>,
         compared_archive_peers: Vec<SatelliteId>,
         metrics: Vec<(&'static str, u64)>,
+        round_trips: Histogram,
     },
 }
 
@@ -198,14 +199,21 @@ impl Admin {
             Message::CoreReply { id, result } => {
                 self.merge_reply(id, |merged| *merged = result.map(|()| AdminResponse::Done));
             }
-            Message::WorkerStatus { id, replicas, compared_archive_peers, metrics } => self
-                .merge_reply(id, |merged| {
-                    if let Ok(AdminResponse::Status(status)) = merged {
-                        status.replicas.extend(replicas);
-                        status.compared_archive_peers.extend(compared_archive_peers);
-                        add_metrics(status, metrics);
-                    }
-                }),
+            Message::WorkerStatus {
+                id,
+                replicas,
+                compared_archive_peers,
+                metrics,
+                round_trips,
+            } => self.merge_reply(id, |merged| {
+                if let Ok(AdminResponse::Status(status)) = merged {
+                    status.replicas.extend(replicas);
+                    status.compared_archive_peers.extend(compared_archive_peers);
+                    add_metrics(status, metrics);
+                    let histogram = status.histograms.entry(HistogramKey::ConfirmationRoundTrip);
+                    histogram.or_default().add_histogram(&round_trips);
+                }
+            }),
         }
     }
 
@@ -230,6 +238,8 @@ impl Admin {
 /// Returns the part of the status that no worker knows.
 fn describe_process(satellite: &Satellite) -> NodeStatus {
     let path = satellite.directory.get_path();
+    let mut lateness = satellite.threads.lateness.list_histograms();
+    lateness.push(("wal".to_owned(), satellite.wal.get_lateness()));
     let mut status = NodeStatus {
         satellite: satellite.id,
         pid: std::process::id(),
@@ -240,6 +250,10 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         replicas: Vec::new(),
         compared_archive_peers: Vec::new(),
         metrics: Default::default(),
+        histograms: lateness
+            .into_iter()
+            .map(|(thread, it)| (HistogramKey::ThreadLateness(thread), it))
+            .collect(),
     };
     add_metrics(&mut status, process::list_metrics(path).chain(satellite.list_storage_metrics()));
     add_metrics(&mut status, satellite.runner_metrics.list_values());

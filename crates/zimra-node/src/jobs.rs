@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use zimra_protocol::JobPool;
+use zimra_protocol::{JobPool, MemoryPart};
 
+use crate::lateness::LatenessRecorder;
 use crate::threads::Threads;
 
 const MAX_PASSWORD_HASH_THREAD_COUNT: usize = 4;
@@ -41,21 +42,26 @@ impl JobPools {
 
     /// Queues `task`. Each core bounds the number of its unfinished jobs.
     pub(crate) fn run_task(&self, pool: JobPool, task: impl FnOnce() + Send + 'static) {
+        let part =
+            if pool == JobPool::Archive { MemoryPart::Archive } else { MemoryPart::Unassigned };
         let pool = match pool {
             JobPool::PasswordHash => &self.password_hash,
             JobPool::Archive => &self.archive,
             JobPool::Cleanup => &self.cleanup,
         };
         if pool.push_task(Box::new(task)) {
-            let pool = pool.clone();
-            self.threads.spawn_finite_thread(pool.name, move || pool.run_tasks());
+            let (pool, lateness) = (pool.clone(), self.threads.lateness.clone());
+            self.threads.spawn_finite_thread(pool.name, move || {
+                let _scope = part.enter_scope();
+                pool.run_tasks(lateness.get_recorder())
+            });
         }
     }
 }
 
 #[derive(Default)]
 struct PoolState {
-    tasks: VecDeque<Task>,
+    tasks: VecDeque<(Task, Instant)>,
     thread_count: usize,
     running_task_count: usize,
 }
@@ -75,7 +81,7 @@ impl Pool {
     /// Returns whether the caller must start one more thread.
     fn push_task(&self, task: Task) -> bool {
         let mut state = self.state.lock().expect(NOT_POISONED);
-        state.tasks.push_back(task);
+        state.tasks.push_back((task, Instant::now()));
         let unfinished_count = state.tasks.len() + state.running_task_count;
         let needs_thread = state.thread_count < unfinished_count.min(self.max_thread_count);
         state.thread_count += usize::from(needs_thread);
@@ -84,19 +90,20 @@ impl Pool {
         needs_thread
     }
 
-    fn run_tasks(&self) -> Result<()> {
+    fn run_tasks(&self, lateness: LatenessRecorder) -> Result<()> {
         let mut state = self.state.lock().expect(NOT_POISONED);
         loop {
             (state, _) = self
                 .has_task
                 .wait_timeout_while(state, IDLE_TIMEOUT, |it| it.tasks.is_empty())
                 .expect(NOT_POISONED);
-            let Some(task) = state.tasks.pop_front() else {
+            let Some((task, queued_at)) = state.tasks.pop_front() else {
                 state.thread_count -= 1;
                 return Ok(());
             };
             state.running_task_count += 1;
             drop(state);
+            lateness.add_sample(queued_at.elapsed());
             task();
             state = self.state.lock().expect(NOT_POISONED);
             state.running_task_count -= 1;

@@ -1,6 +1,7 @@
 //! One satellite: the threads that connect its node cores to the network, the disk and the clock.
 //!
-//! [`run`] is the only entry point. A satellite runs these threads, each from its first use:
+//! [`run`] is the entry point, and [`TaggingAllocator`] lets it report its memory by part.
+//! A satellite runs these threads, each from its first use:
 //!
 //! | Thread | Job |
 //! |---|---|
@@ -22,10 +23,12 @@ mod clock;
 mod event_loop;
 mod faults;
 mod jobs;
+mod lateness;
 mod launcher_relay;
 mod lease_events;
 mod links;
 mod mailbox;
+mod memory;
 mod pacer;
 mod process;
 mod runner;
@@ -42,9 +45,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use zimra_config::DataDirectory;
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{MemoryPart, SatelliteId};
 use zimra_transport::{Listener, Service};
 
+pub use crate::memory::TaggingAllocator;
 use crate::satellite::Satellite;
 use crate::threads::Threads;
 
@@ -74,6 +78,7 @@ pub fn run(
 }
 
 fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Result<Infallible> {
+    let _scope = MemoryPart::Connections.enter_scope();
     loop {
         for (service, socket) in listener.accept_sockets().context("cannot wait for sockets")? {
             match service {

@@ -80,6 +80,7 @@ impl Links {
                         replicas: Vec::new(),
                         compared_archive_peers: Vec::new(),
                         metrics,
+                        round_trips: Default::default(),
                     };
                     self.satellite.start_admin().send_message(status);
                 }

@@ -5,8 +5,12 @@
 //! system call only if the thread is waiting, so never if both run on the same thread.
 
 use std::mem;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
+
+use zimra_protocol::MonotonicTime;
+use zimra_transport::read_monotonic_clock;
 
 use crate::event_loop::Signal;
 
@@ -23,12 +27,18 @@ pub(crate) struct Mailbox<M> {
     state: Mutex<State<M>>,
     /// Changes only under the lock of `state`.
     is_pending: AtomicBool,
+    /// It is set before `is_pending`.
+    pending_since_us: AtomicU64,
 }
 
 impl<M> Default for Mailbox<M> {
     fn default() -> Self {
         let state = State { messages: Vec::new(), signal: None, dropped_count: 0 };
-        Self { state: Mutex::new(state), is_pending: AtomicBool::new(false) }
+        Self {
+            state: Mutex::new(state),
+            is_pending: AtomicBool::new(false),
+            pending_since_us: AtomicU64::new(0),
+        }
     }
 }
 
@@ -62,6 +72,11 @@ impl<M> Mailbox<M> {
         self.is_pending.load(SeqCst)
     }
 
+    /// Returns when the mailbox became pending, if it is.
+    pub(crate) fn get_pending_time(&self) -> Option<MonotonicTime> {
+        self.is_pending().then(|| MonotonicTime(self.pending_since_us.load(Relaxed)))
+    }
+
     /// Moves the messages to the empty `messages`, and returns whether the mailbox was pending.
     pub(crate) fn take_messages(&self, messages: &mut Vec<M>) -> bool {
         if !self.is_pending() {
@@ -80,6 +95,9 @@ impl<M> Mailbox<M> {
     fn update_state(&self, update: impl FnOnce(&mut State<M>)) {
         let mut state = self.lock_state();
         update(&mut state);
+        if !self.is_pending() {
+            self.pending_since_us.store(read_monotonic_clock().0, Relaxed);
+        }
         let was_pending = self.is_pending.swap(true, SeqCst);
         let signal = state.signal.as_ref().filter(|_| !was_pending).cloned();
         drop(state);

@@ -10,9 +10,12 @@ use rustix::time::{ClockId, clock_gettime};
 use zimra_core::ThreadTimes;
 use zimra_storage::ARCHIVE_DIRECTORY;
 
+use crate::memory;
+
 /// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
 pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {
     let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok();
+    let parts = memory::measure_parts();
     let metrics = [
         ("cpu_time_us_total", cpu_time.map(|time| time.as_micros() as u64)),
         ("context_switches_total", count_context_switches()),
@@ -21,16 +24,16 @@ pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static s
         ("disk_used_bytes", measure_directory_bytes(directory)),
         ("archive_disk_bytes", measure_directory_bytes(&directory.join(ARCHIVE_DIRECTORY))),
     ];
-    metrics.into_iter().filter_map(|(name, value)| Some((name, value?)))
+    let metrics = metrics.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    metrics.chain(parts.into_iter().flatten())
 }
 
-/// Returns how often the process's threads have been given a core.
+/// Returns how often the process's threads have left a core, including those that have ended.
+#[expect(unsafe_code, reason = "`rusage` has only integers, and the call writes nothing else")]
 fn count_context_switches() -> Option<u64> {
-    let counts = fs::read_dir("/proc/self/task").ok()?.flatten().filter_map(|thread| {
-        let statistics = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-        statistics.split_whitespace().nth(2)?.parse::<u64>().ok()
-    });
-    counts.reduce(|sum, count| sum + count)
+    let mut usage: libc::rusage = unsafe { std::mem::zeroed() };
+    (unsafe { libc::getrusage(libc::RUSAGE_SELF, &raw mut usage) } == 0)
+        .then(|| (usage.ru_nvcsw + usage.ru_nivcsw) as u64)
 }
 
 /// Returns the CPU time that a hypervisor has withheld from the machine since the first call.
@@ -69,4 +72,21 @@ pub(crate) fn read_thread_times() -> Option<ThreadTimes> {
     let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     let mut times = text.split(' ').map_while(|field| field.parse().ok()).map(Duration::from_nanos);
     Some(ThreadTimes { running: times.next()?, waiting: times.next()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn context_switches_of_an_ended_thread_stay_counted() {
+        let measure_after_sleeps = || {
+            (0..1000).for_each(|_| std::thread::sleep(Duration::from_micros(10)));
+            count_context_switches().unwrap()
+        };
+        let count = std::thread::spawn(measure_after_sleeps).join().unwrap();
+        // The kernel removes a thread from `/proc` only after it can be joined.
+        std::thread::sleep(Duration::from_millis(10));
+        assert!(count_context_switches().unwrap() >= count);
+    }
 }

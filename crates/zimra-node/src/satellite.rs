@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
-use zimra_protocol::{IdCipher, LogRecord, SatelliteId, WorkerAddress, WorkerLayout};
+use zimra_protocol::{IdCipher, LogRecord, MemoryPart, SatelliteId, WorkerAddress, WorkerLayout};
 use zimra_storage::{
     ARCHIVE_DIRECTORY, ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent,
 };
@@ -93,11 +93,13 @@ impl Satellite {
                 .clamp(MIN_VERIFICATION_INTERVAL_S, MAX_VERIFICATION_INTERVAL_S),
         );
         let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
+        let archive_scope = MemoryPart::Archive.enter_scope();
         let archive = Arc::new(ArchiveStore::open(
             &archive_path,
             deleted_text_retention,
             verification_interval,
         )?);
+        drop(archive_scope);
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
         let sync_progress: Arc<[_]> = workers.iter().map(|_| SyncProgress::default()).collect();
@@ -186,6 +188,7 @@ impl Satellite {
     }
 
     fn create_worker(self: &Arc<Self>, index: u8, records: Vec<LogRecord>) -> Components {
+        let _scope = MemoryPart::Workers.enter_scope();
         let mailbox = self.workers[usize::from(index)].mailbox.clone();
         let workers = vec![Worker::new(self.clone(), index, mailbox, records)];
         Components { workers, ..Components::default() }

@@ -7,16 +7,19 @@ use std::thread;
 
 use anyhow::{Error, Result, anyhow};
 
+use crate::lateness::Lateness;
+
 #[derive(Clone)]
 pub(crate) struct Threads {
     failures: SyncSender<Error>,
+    pub(crate) lateness: Lateness,
 }
 
 impl Threads {
     /// Also returns the receiver of the first failure.
     pub(crate) fn new() -> (Self, Receiver<Error>) {
         let (failures, receiver) = mpsc::sync_channel(1);
-        (Self { failures }, receiver)
+        (Self { failures, lateness: Lateness::default() }, receiver)
     }
 
     pub(crate) fn spawn_thread(

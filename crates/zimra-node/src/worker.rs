@@ -8,7 +8,9 @@ use bytes::Bytes;
 use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
-use zimra_protocol::{Error, LogOperation, LogRecord, Now, Priority, SatelliteId, WorkerAddress};
+use zimra_protocol::{
+    Error, LogOperation, LogRecord, MemoryPart, Now, Priority, SatelliteId, WorkerAddress,
+};
 use zimra_storage::Submission;
 use zimra_transport::AcceptedSocket;
 
@@ -192,10 +194,16 @@ impl Worker {
             ("dropped_worker_messages_total", self.mailbox.count_dropped_messages()),
         ]);
         let (replicas, satellite) = (self.core.list_replicas(filter), self.satellite.clone());
+        let round_trips = self.core.get_confirmation_round_trips();
         let compared_archive_peers = self.core.list_compared_archive_peers();
         let send_status = move |metrics| {
-            let status =
-                admin::Message::WorkerStatus { id, replicas, compared_archive_peers, metrics };
+            let status = admin::Message::WorkerStatus {
+                id,
+                replicas,
+                compared_archive_peers,
+                metrics,
+                round_trips,
+            };
             satellite.start_admin().send_message(status);
         };
         self.terminals.collect_metrics(metrics, Box::new(send_status));
@@ -230,6 +238,7 @@ impl Outputs for WorkerIo<'_> {
     }
 
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {
+        let _scope = MemoryPart::Logs.enter_scope();
         let submissions = &mut self.output.log_submissions;
         match submissions.iter_mut().find(|submission| submission.worker == self.index) {
             None => submissions.push(Submission { worker: self.index, batch_number, operations }),

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::import::ImportBatch;
-use crate::{AccountId, CellId, Error, GroupId, LeaseNumber, SatelliteId, SlotTable, Timestamp};
+use crate::{
+    AccountId, CellId, Error, GroupId, Histogram, LeaseNumber, SatelliteId, SlotTable, Timestamp,
+};
 
 /// A frame from an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,6 +165,17 @@ pub struct NodeStatus {
     pub compared_archive_peers: Vec<SatelliteId>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.
     pub metrics: BTreeMap<String, u64>,
+    /// The distributions since the start of the process.
+    pub histograms: BTreeMap<HistogramKey, Histogram>,
+}
+
+/// What a histogram of a satellite measures.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HistogramKey {
+    /// From when work was due until the thread of this name started it.
+    ThreadLateness(String),
+    /// From a holder's request to confirm its lease for reads until it handled the voter's answer.
+    ConfirmationRoundTrip,
 }
 
 /// The voters of a group at a committed entry. The greater value is newer.

@@ -14,6 +14,7 @@ pub mod codec;
 mod error;
 mod fair_queue;
 pub mod hash;
+mod histogram;
 mod idempotency_key;
 mod ids;
 pub mod import;
@@ -21,6 +22,7 @@ mod key_value_store;
 mod keys;
 pub mod limits;
 mod log;
+mod memory;
 pub mod prefetch;
 mod public_ids;
 mod scheduling;
@@ -31,6 +33,7 @@ mod time;
 pub use cipher::{CursorKind, IdCipher, STRICT_GENERATION_FLAG};
 pub use error::{Error, ErrorCode};
 pub use fair_queue::FairQueue;
+pub use histogram::Histogram;
 pub use idempotency_key::IdempotencyKey;
 pub use ids::{
     CellId, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout,
@@ -38,6 +41,7 @@ pub use ids::{
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
+pub use memory::{MemoryPart, MemoryScope};
 pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
 pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};

@@ -67,6 +67,7 @@ pub(crate) struct PeerConfirmation {
     requested_at: MonotonicTime,
     /// An unanswered request, and when its answer is overdue.
     sample: Option<(u64, MonotonicTime)>,
+    sample_sent_at: MonotonicTime,
     answered_id: u64,
     /// The epoch of the grant when the peer answered `answered_id`.
     epoch: Option<Epoch>,
@@ -93,13 +94,21 @@ impl PeerConfirmation {
 
     pub(crate) fn record_request(&mut self, now: MonotonicTime, id: u64, timeout: Duration) {
         (self.requested_id, self.requested_at) = (id, now);
-        self.sample.get_or_insert((id, now + timeout));
+        if self.sample.is_none() {
+            (self.sample, self.sample_sent_at) = (Some((id, now + timeout)), now);
+        }
     }
 
-    pub(crate) fn handle_response(&mut self, id: u64, epoch: Option<Epoch>) {
-        if self.answered_id < id {
-            (self.answered_id, self.epoch) = (id, epoch);
-            self.sample.take_if(|(sample_id, _)| *sample_id <= id);
+    /// Returns when the sampled request was sent, if this answers it or a later one.
+    pub(crate) fn handle_response(
+        &mut self,
+        id: u64,
+        epoch: Option<Epoch>,
+    ) -> Option<MonotonicTime> {
+        if id <= self.answered_id {
+            return None;
         }
+        (self.answered_id, self.epoch) = (id, epoch);
+        self.sample.take_if(|(sample_id, _)| *sample_id <= id).map(|_| self.sample_sent_at)
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, SlotTable, StateMachine, Timestamp};
+use zimra_protocol::{
+    GroupId, Histogram, MonotonicTime, SatelliteId, SlotTable, StateMachine, Timestamp,
+};
 
 use crate::catch_up::CatchUp;
 use crate::checkpoint::{CheckpointSender, CheckpointWriter};
@@ -47,6 +49,7 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) peers: Peers,
     pub(crate) lease_grants: LeaseGrants,
     pub(crate) retired_leases: RetiredLeases,
+    pub(crate) confirmation_round_trips: Histogram,
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
     pub(crate) checkpoint_writer: CheckpointWriter,
@@ -84,6 +87,7 @@ impl<M: StateMachine> Context<M> {
             disk: Disk::default(),
             peers: Peers::default(),
             lease_grants: LeaseGrants::new(Epoch(incarnation)),
+            confirmation_round_trips: Histogram::default(),
             retired_leases: RetiredLeases::default(),
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),

@@ -4,9 +4,10 @@
 //! thread returns the freed pages to the operating system then, without involving a worker.
 
 use tikv_jemallocator::Jemalloc;
+use zimra_node::TaggingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Jemalloc = Jemalloc;
+static ALLOCATOR: TaggingAllocator<Jemalloc> = TaggingAllocator(Jemalloc);
 
 /// jemalloc's options, as a C string. `_RJEM_MALLOC_CONF` in the environment overrides them.
 /// A sleeping thread keeps its cache, so that holds nothing larger than a future or a feed page.

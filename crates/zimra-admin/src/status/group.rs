@@ -210,6 +210,7 @@ mod tests {
             };
             let status = NodeStatus {
                 compared_archive_peers: Vec::new(),
+                histograms: Default::default(),
                 satellite,
                 pid: 1,
                 data_directory: String::new(),

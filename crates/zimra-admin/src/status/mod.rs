@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
-use zimra_protocol::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaFilter};
-use zimra_protocol::{Error, ErrorCode, SatelliteId};
+use zimra_protocol::admin::{AdminRequest, AdminResponse, HistogramKey, NodeStatus, ReplicaFilter};
+use zimra_protocol::{Error, ErrorCode, Histogram, SatelliteId};
 
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
@@ -75,6 +75,9 @@ pub struct SatelliteStatus {
     /// Its metrics by name, if it answered.
     #[serde(skip)]
     pub metrics: BTreeMap<String, u64>,
+    /// Its histograms, if it answered.
+    #[serde(skip)]
+    pub histograms: BTreeMap<HistogramKey, Histogram>,
 }
 
 impl SatelliteStatus {
@@ -127,6 +130,7 @@ impl AdminClient {
                 .and_then(|it| self.settings.find_mismatch(&it.setting_hashes)),
             error: report.and_then(Result::err).map(|error| error.detail.to_string()),
             metrics: status.map(|status| status.metrics.clone()).unwrap_or_default(),
+            histograms: status.map(|status| status.histograms.clone()).unwrap_or_default(),
         }
     }
 }

@@ -48,6 +48,17 @@ impl Default for Distribution {
     }
 }
 
+/// Each sample counts as the upper bound of its bucket.
+impl From<&zimra_protocol::Histogram> for Distribution {
+    fn from(histogram: &zimra_protocol::Histogram) -> Self {
+        let mut distribution = Self::default();
+        for (bound, count) in histogram.list_buckets() {
+            distribution.add_samples(bound - Duration::from_micros(1), count);
+        }
+        distribution
+    }
+}
+
 impl Merge for Distribution {
     fn merge(&mut self, other: Self) {
         self.0.add(other.0).expect("the histogram resizes itself");
@@ -75,8 +86,14 @@ impl<'de> Deserialize<'de> for Distribution {
 
 impl Distribution {
     pub(super) fn add_sample(&mut self, duration: Duration) {
+        self.add_samples(duration, 1);
+    }
+
+    fn add_samples(&mut self, duration: Duration, count: u64) {
         let duration_us = duration.as_micros().min(u32::MAX.into()) as u64;
-        self.0.record(duration_us).expect("the histogram resizes itself");
+        self.0
+            .record_n(duration_us, count.try_into().unwrap_or(u32::MAX))
+            .expect("the histogram resizes itself");
     }
 
     pub(super) fn get_count(&self) -> u64 {

@@ -1,8 +1,10 @@
 //! Turns everything that a run observed into named metrics, and judges them.
 
+mod costs;
 mod criteria;
 mod growth;
 mod handoffs;
+mod histograms;
 mod latency;
 mod merge;
 mod metrics;
@@ -52,6 +54,8 @@ pub(crate) struct Observations<'a> {
     pub(crate) population: &'a Population,
     pub(crate) schedule: &'a Schedule,
     pub(crate) satellites: SatelliteLogs,
+    /// Those of a cluster without cells, if one was measured.
+    pub(crate) empty_cluster: SatelliteLogs,
     /// The injected faults, in order of time.
     pub(crate) faults: Vec<PlannedFault>,
     /// The groups without a holder or three voters at the end.
@@ -128,6 +132,7 @@ pub(crate) fn validate_criteria(
         population,
         schedule,
         satellites,
+        empty_cluster: SatelliteLogs::new(),
         faults,
         unhealthy_group_count: 0,
         findings,
@@ -165,6 +170,8 @@ fn compute_metrics(observations: &Observations<'_>) -> Result<Metrics> {
     write_feed_lag(findings, &mut metrics);
     write_read_back(&findings.statistics, &mut metrics);
     write_population(observations.population, &mut metrics);
+    costs::write_metrics(observations, &mut metrics);
+    histograms::write_metrics(&observations.satellites, &mut metrics);
     Ok(metrics)
 }
 

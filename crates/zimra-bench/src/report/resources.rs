@@ -11,7 +11,7 @@ use super::metrics::Metrics;
 use crate::encoded_values::read_values;
 use crate::monitor::SatelliteLog;
 
-const CPU_TIME_US: &str = "cpu_time_us_total";
+pub(super) const CPU_TIME_US: &str = "cpu_time_us_total";
 const PRIVATE_MEMORY_BYTES: &str = "private_memory_bytes";
 const REPAIRED_BATCHES: &str = "archive_repaired_batches_total";
 const LINK_BYTES: [&str; 2] = ["peer_sent_bytes_total", "peer_received_bytes_total"];

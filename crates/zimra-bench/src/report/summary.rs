@@ -13,7 +13,7 @@ const COLUMNS: [&str; 5] = ["count", "p50_ms", "p99_ms", "p999_ms", "maximum_ms"
 /// The classes whose handoff and steady periods are listed separately.
 const SPLIT_CLASSES: [&str; 3] = ["local_send", "far_send", "feed_load"];
 /// Further distributions are listed if their names start with one of these.
-const DISTRIBUTION_PREFIXES: [&str; 9] = [
+const DISTRIBUTION_PREFIXES: [&str; 11] = [
     "worst_city",
     "handoffs",
     "feed_lag",
@@ -23,6 +23,8 @@ const DISTRIBUTION_PREFIXES: [&str; 9] = [
     "reconnects",
     "faults",
     "generator_lag",
+    "thread_lateness",
+    "confirmation_round_trip",
 ];
 
 /// Formats the verdict of the history checker.
@@ -118,6 +120,11 @@ impl Report {
             "retry_signals",
             "per_operation",
             "busiest_satellite",
+            "memory",
+            "busiest_satellite.memory",
+            "empty_cluster",
+            "above_empty",
+            "above_empty.memory",
             "generators",
             "worst_city",
         ];

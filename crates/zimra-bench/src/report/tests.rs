@@ -90,6 +90,7 @@ fn build_report(scenario: &str, sends: &[(u64, u64, Option<ErrorCode>)]) -> Repo
     let (parts, faults, findings) = (&Parts::default(), Vec::new(), Findings::default());
     let unhealthy_group_count = 0;
     Report::new(Observations {
+        empty_cluster: SatelliteLogs::new(),
         parts,
         plan,
         population,
@@ -172,6 +173,7 @@ fn samples_are_split_by_handoffs_and_faults() {
 
     let (satellites, findings) = (create_logs(cell), Findings::default());
     let observations = Observations {
+        empty_cluster: SatelliteLogs::new(),
         parts: &Parts::default(),
         plan,
         population,

@@ -17,7 +17,9 @@ use self::outputs::Outputs;
 use self::stages::ClusterResults;
 pub(crate) use self::watcher::watch_parent;
 use crate::cluster::load_cipher;
+use crate::empty_cluster::measure_empty_cluster;
 use crate::host_faults::load_host_faults;
+use crate::monitor::SatelliteLogs;
 use crate::parts::Parts;
 use crate::plan::RunPlan;
 use crate::population::Population;
@@ -129,8 +131,10 @@ impl Arguments {
         let ClusterResults { satellites, mut faults, unhealthy_group_count } =
             stages::run_stages(cluster, is_new, population, parts, plan).await?;
         exit_on_signal(plan.output_directory.clone())?;
+        let mut empty_cluster = SatelliteLogs::new();
         if is_new {
             stages::remove_satellite_directories(cluster);
+            empty_cluster = measure_empty_cluster(plan).await;
         }
         faults.extend(load_faults()?);
         faults.sort_by_key(|fault| fault.start);
@@ -157,6 +161,7 @@ impl Arguments {
             population,
             schedule: &cluster.schedule,
             satellites,
+            empty_cluster,
             faults: serde_json::from_str(&faults)?,
             unhealthy_group_count,
             findings,

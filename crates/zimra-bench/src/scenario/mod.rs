@@ -31,6 +31,8 @@ pub(crate) struct Scenario {
     /// The load runs for this long before it is measured.
     pub(crate) warmup_s: Seconds,
     pub(crate) duration_s: Seconds,
+    /// After the load, an empty cluster is measured for this long.
+    pub(crate) empty_cluster_s: Seconds,
     pub(crate) generator_count: Option<NonZeroU16>,
     /// Whether the latency targets are pass criteria.
     pub(crate) enforce_targets: bool,
@@ -54,6 +56,7 @@ impl Default for Scenario {
             profile: "full".to_owned(),
             warmup_s: Seconds(60.0),
             duration_s: Seconds(300.0),
+            empty_cluster_s: Seconds(10.0),
             generator_count: None,
             enforce_targets: true,
             read_back_preload: false,

@@ -18,7 +18,7 @@ use std::{io, mem};
 
 use anyhow::{Context, Result};
 use zimra_core::SlowdownMeter;
-use zimra_protocol::{MonotonicTime, Now};
+use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_transport::read_monotonic_clock;
 
 use self::utilization::{Load, Sample, Utilization};
@@ -40,6 +40,16 @@ pub(crate) struct Components {
     pub(crate) links: Option<Links>,
     pub(crate) workers: Vec<Worker>,
     pub(crate) terminals: Vec<Terminals>,
+}
+
+impl Components {
+    /// Returns when the first of the pending mailboxes became pending.
+    fn find_oldest_message(&self) -> Option<MonotonicTime> {
+        (self.links.iter().filter_map(|it| it.mailbox.get_pending_time()))
+            .chain(self.workers.iter().filter_map(|it| it.mailbox.get_pending_time()))
+            .chain(self.terminals.iter().filter_map(|it| it.mailbox.get_pending_time()))
+            .min()
+    }
 }
 
 /// Of all runners of a satellite.
@@ -90,6 +100,8 @@ impl Runner {
         let satellite = self.satellite.clone();
         satellite.runner_metrics.thread_count.fetch_add(1, Relaxed);
         satellite.runner_metrics.started_thread_count.fetch_add(1, Relaxed);
+        let (lateness, _scope) =
+            (satellite.threads.lateness.get_recorder(), MemoryPart::Connections.enter_scope());
         let may_merge = components.links.is_none();
         self.adopt_components(components);
         let mut utilization = self.create_utilization();
@@ -99,7 +111,11 @@ impl Runner {
                 self.event_loop.pacer.slowdown = slowdown;
                 self.components.workers.iter_mut().for_each(|it| it.core.set_slowdown(slowdown));
             }
-            self.run_turn(may_merge.then(|| utilization.poll_timeout()))?;
+            if let Some(turn_lateness) =
+                self.run_turn(may_merge.then(|| utilization.poll_timeout()))?
+            {
+                lateness.add_sample(turn_lateness);
+            }
             let now = read_monotonic_clock();
             if !utilization.is_sample_due(now) {
                 continue;
@@ -179,12 +195,14 @@ impl Runner {
     }
 
     /// Waits at most until `deadline`, reads, advances the cores, submits their log batches together
-    /// and writes each connection once.
-    fn run_turn(&mut self, deadline: Option<MonotonicTime>) -> Result<()> {
-        self.wait_for_input(deadline).context("cannot wait for input")?;
+    /// and writes each connection once. Returns the time for which a timer or message had waited.
+    fn run_turn(&mut self, deadline: Option<MonotonicTime>) -> Result<Option<Duration>> {
+        let due_at = self.wait_for_work(deadline).context("cannot wait for input")?;
+        let now = read_monotonic_clock();
         let Components { links, workers, terminals } = &mut self.components;
         links.iter_mut().for_each(Links::forward_input);
         terminals.iter_mut().for_each(Terminals::forward_input);
+        let worker_scope = MemoryPart::Workers.enter_scope();
         workers.iter_mut().for_each(|worker| worker.take_input(&mut self.arrivals));
         let is_worker_remote = workers.is_empty();
         if is_worker_remote {
@@ -193,21 +211,24 @@ impl Runner {
             // The clock is read after the input, which the safety of read leases requires.
             self.advance_workers(self.satellite.clock.read_time());
         }
+        drop(worker_scope);
         let Components { links, terminals, .. } = &mut self.components;
         links.iter_mut().for_each(|links| links.write_output(&mut self.arrivals));
         terminals.iter_mut().for_each(|terminals| terminals.write_output(is_worker_remote));
         for components in mem::take(&mut self.arrivals) {
             self.adopt_components(components);
         }
-        Ok(())
+        Ok(due_at.filter(|due_at| *due_at <= now).map(|due_at| now - due_at))
     }
 
-    fn wait_for_input(&mut self, deadline: Option<MonotonicTime>) -> io::Result<()> {
-        let Components { links, workers, terminals } = &mut self.components;
+    /// Waits at most until `deadline`, and reads. Returns the time of the first timer or message.
+    fn wait_for_work(
+        &mut self,
+        deadline: Option<MonotonicTime>,
+    ) -> io::Result<Option<MonotonicTime>> {
         self.event_loop.reset_signal();
-        let has_messages = links.iter().any(|it| it.mailbox.is_pending())
-            || workers.iter().any(|it| it.mailbox.is_pending())
-            || terminals.iter().any(|it| it.mailbox.is_pending());
+        let has_messages = self.components.find_oldest_message().is_some();
+        let Components { links, workers, terminals } = &mut self.components;
         let deadline = match &workers[..] {
             [] => terminals.iter().filter_map(Terminals::poll_timeout).chain(deadline).min(),
             _ => workers.iter().filter_map(|it| it.core.poll_timeout()).chain(deadline).min(),
@@ -215,7 +236,8 @@ impl Runner {
         let mut endpoints: Vec<_> = (links.iter_mut().map(|it| &mut it.endpoint))
             .chain(terminals.iter_mut().map(|it| &mut it.endpoint))
             .collect();
-        self.event_loop.wait_for_input(&mut endpoints, deadline, has_messages)
+        self.event_loop.wait_for_input(&mut endpoints, deadline, has_messages)?;
+        Ok(self.components.find_oldest_message().into_iter().chain(deadline).min())
     }
 
     /// Advances the cores as if they were one. A frame between two of them stems from input that was

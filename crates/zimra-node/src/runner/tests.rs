@@ -53,6 +53,17 @@ fn run_until(runner: &mut Runner, is_done: impl Fn(&Components) -> bool) {
     }
 }
 
+#[test]
+fn turn_is_as_late_as_its_oldest_timer_or_message() {
+    const DELAY: Duration = Duration::from_millis(50);
+    let (_root, mut runner, _) = start_satellite();
+    runner.satellite.links.mailbox.request_turn();
+    thread::sleep(DELAY);
+    runner.satellite.links.mailbox.request_turn();
+    assert!(runner.run_turn(None).unwrap() >= Some(DELAY));
+    assert!(runner.run_turn(Some(read_monotonic_clock() - 2 * DELAY)).unwrap() >= Some(2 * DELAY));
+}
+
 /// Two connections to each of two workers, so one to each shard.
 struct Client {
     runtime: tokio::runtime::Runtime,

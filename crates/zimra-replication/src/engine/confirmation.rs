@@ -1,6 +1,6 @@
 //! The engine's interface to [`crate::confirmation`].
 
-use zimra_protocol::{GroupId, StateMachine};
+use zimra_protocol::{GroupId, Histogram, StateMachine};
 
 use super::Engine;
 use crate::ReadTicket;
@@ -25,6 +25,11 @@ impl<M: StateMachine> Engine<M> {
     pub fn request_confirmation(&mut self, ticket: ReadTicket) {
         let newest = self.awaited_tickets.entry(ticket.group).or_insert(ticket);
         *newest = ticket.max(*newest);
+    }
+
+    /// Returns the round trips of confirmation requests. One request to each peer is timed at a time.
+    pub fn get_confirmation_round_trips(&self) -> &Histogram {
+        &self.context.confirmation_round_trips
     }
 
     pub(super) fn send_confirmation_requests(&mut self) {

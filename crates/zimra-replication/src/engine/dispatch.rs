@@ -55,8 +55,9 @@ impl<M: StateMachine> Engine<M> {
                 Message::ConfirmationResponse { incarnation, id, epoch } => {
                     if incarnation == engine.context.outbox.get_incarnation()
                         && let Some(peer) = engine.context.peers.get_mut(from)
+                        && let Some(sent_at) = peer.confirmation.handle_response(id, epoch)
                     {
-                        peer.confirmation.handle_response(id, epoch);
+                        engine.context.confirmation_round_trips.add_sample(now - sent_at);
                     }
                 }
                 Message::Group(group, message) => {

@@ -8,7 +8,7 @@ use std::mem;
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use zimra_protocol::{ConversationKey, codec};
+use zimra_protocol::{ConversationKey, MemoryPart, codec};
 use zimra_social::messaging::is_copy_current;
 use zimra_social::streams::{Record, RecordRef};
 
@@ -46,6 +46,7 @@ impl RecordCache {
         record: &Record<impl AsRef<[u8]> + Serialize>,
         deletion_count: u64,
     ) {
+        let _scope = MemoryPart::Caches.enter_scope();
         if self.current.bytes.len() >= GENERATION_BYTES {
             self.has_filled = true;
             mem::swap(&mut self.current, &mut self.previous);

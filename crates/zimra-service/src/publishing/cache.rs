@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::Post;
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
-use zimra_protocol::{PostKey, SatelliteId};
+use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
 use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
@@ -184,6 +184,7 @@ impl PostCache {
     }
 
     fn append_body(&mut self, version: PostVersion, body: &[u8]) {
+        let _scope = MemoryPart::Caches.enter_scope();
         // The limits on texts and names keep every valid post far below this length.
         let Ok(length_bytes) = u16::try_from(body.len()) else { return };
         let has_room = self.segments.back().is_some_and(|segment| {
@@ -225,6 +226,7 @@ impl PostCache {
     }
 
     fn evict_segment(&mut self) {
+        let _scope = MemoryPart::Caches.enter_scope();
         let Some(segment) = self.segments.pop_front() else { return };
         let number = self.first_segment_number;
         self.first_segment_number = number.wrapping_add(1);

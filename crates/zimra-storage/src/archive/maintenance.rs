@@ -10,6 +10,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
+use zimra_protocol::MemoryPart;
+
 use super::Store;
 use super::error::Failure;
 use super::migration::KEYSPACES_DIRECTORY;
@@ -122,7 +124,10 @@ impl Maintenance {
             maintenance.has_work.notify_one();
         } else if state.is_flush_requested || state.get_timeout(None).is_some() {
             let (builder, store) = (thread::Builder::new(), store.clone());
-            let thread = builder.name("archive-tables".into()).spawn(move || run_tasks(&store));
+            let thread = builder.name("archive-tables".into()).spawn(move || {
+                let _scope = MemoryPart::Archive.enter_scope();
+                run_tasks(&store)
+            });
             state.thread = Some(
                 thread.describe_error("start the thread that maintains", &maintenance.directory)?,
             );

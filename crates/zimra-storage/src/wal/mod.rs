@@ -16,7 +16,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 pub use replay::Replay;
-use zimra_protocol::{GroupId, LogOperation};
+use zimra_protocol::{GroupId, Histogram, LogOperation, MemoryPart};
 
 pub use self::loader::WalLoader;
 use self::queue::Queue;
@@ -80,12 +80,16 @@ impl Wal {
         config: WalConfig,
         on_event: impl Fn(WalEvent) + Send + 'static,
     ) -> Result<(Self, Replay), StorageError> {
+        let _scope = MemoryPart::Logs.enter_scope();
         let path = directory.get_path().join(WAL_DIRECTORY);
         let (log, retention, replay) = replay::replay_log(&path)?;
         let (queue, metrics) = (Arc::<Queue>::default(), Arc::<Metrics>::default());
         let writer =
             Writer::new(log, retention, config, queue.clone(), metrics.clone(), Box::new(on_event));
-        let thread = thread::Builder::new().name("wal".into()).spawn(|| writer.run());
+        let thread = thread::Builder::new().name("wal".into()).spawn(|| {
+            let _scope = MemoryPart::Logs.enter_scope();
+            writer.run()
+        });
         let thread = thread.describe_error("start the thread that writes", &path)?;
         Ok((Self { queue, metrics, thread: Some(thread) }, replay))
     }
@@ -104,6 +108,11 @@ impl Wal {
     /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.
     pub fn inject_fault(&self, fault: DiskFault, duration: Duration) {
         self.queue.set_fault(fault, Instant::now() + duration);
+    }
+
+    /// Returns the times from the first submission of each batch until the log's thread took it.
+    pub fn get_lateness(&self) -> Histogram {
+        self.queue.get_lateness()
     }
 
     /// Returns the log's metrics by name.

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use zimra_protocol::LogOperation;
+use zimra_protocol::{Histogram, LogOperation};
 
 use super::DiskFault;
 
@@ -42,6 +42,8 @@ impl Faults {
 struct State {
     submissions: Vec<Submission>,
     queued_bytes: usize,
+    first_submitted_at: Option<Instant>,
+    lateness: Histogram,
     faults: Faults,
     has_new_fault: bool,
     is_closed: bool,
@@ -68,6 +70,7 @@ impl Queue {
         let mut state = self.has_space.wait_while(self.lock_state(), is_full).expect(NOT_POISONED);
         state.queued_bytes += size_of_val(&submissions[..]) + operation_bytes;
         state.submissions.append(submissions);
+        state.first_submitted_at.get_or_insert_with(Instant::now);
         let is_writer_waiting = mem::take(&mut state.is_writer_waiting);
         drop(state);
         if is_writer_waiting {
@@ -87,6 +90,10 @@ impl Queue {
         self.has_work.notify_one();
     }
 
+    pub(super) fn get_lateness(&self) -> Histogram {
+        self.lock_state().lateness.clone()
+    }
+
     pub(super) fn close(&self) {
         self.lock_state().is_closed = true;
         self.has_work.notify_one();
@@ -101,6 +108,9 @@ impl Queue {
     ) -> Option<Faults> {
         let mut state = self.emulate_slow_disk(self.wait_for_work(timeout));
         mem::swap(&mut state.submissions, submissions);
+        if let Some(submitted_at) = state.first_submitted_at.take() {
+            state.lateness.add_sample(submitted_at.elapsed());
+        }
         if mem::take(&mut state.queued_bytes) >= MAX_QUEUED_BYTES {
             self.has_space.notify_all();
         }

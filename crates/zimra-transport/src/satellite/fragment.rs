@@ -10,7 +10,7 @@ use std::mem;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::MAX_FRAME_BYTES;
-use zimra_protocol::{Priority, SatelliteId, codec};
+use zimra_protocol::{MemoryPart, Priority, SatelliteId, codec};
 
 use super::bundle::get_max_frame_bytes;
 use crate::emulation::Transit;
@@ -120,6 +120,8 @@ impl Reassembler {
         let Header { priority, is_last, transit } = codec::decode_next(&mut fragment)?;
         let partial = &mut self.0[priority as usize];
         check_length(partial.len() + fragment.len(), get_max_frame_bytes())?;
+        // A frame outlives its turn if the log keeps an entry of it.
+        let _scope = MemoryPart::Logs.enter_scope();
         partial.extend(fragment);
         let create_frame =
             || PeerFrame { peer, priority, transit, payload: mem::take(partial).into() };

@@ -60,6 +60,14 @@ fn console_reports_a_send_and_a_failed_satellite() {
         metrics.lines().filter(|line| line.starts_with("zimra_satellite_message_sends_total{"));
     assert!(send_counts.any(|line| !line.ends_with(" 0")), "{metrics}");
 
+    for series in [
+        "thread_lateness_seconds_bucket{le=\"+Inf\",satellite=\"0\",host=\"127.0.0.1\",thread=\"wal\"}",
+        "confirmation_round_trip_seconds_count{",
+        "cell_state_memory_bytes{",
+    ] {
+        assert!(metrics.contains(&format!("\nzimra_satellite_{series}")), "{metrics}");
+    }
+
     environment.expect_success("fault kill --satellite 5 --duration-ms 600000");
     wait_until("the metrics show the failure", || {
         let metrics = get_metrics(&operator);
