@@ -129,6 +129,19 @@ impl DeliveryCheck<'_> {
             let description = format_args!("{key} did not deliver #{predecessor}");
             findings.violations.push(ViolationKind::DeliveryGap, &[previous, event], description);
         }
+        if let Some(acknowledged_at) = find_live_entry(sequence).and_then(|it| it.acknowledged_at) {
+            let resumption = subscription.last_resumption.filter(|it| it.end > acknowledged_at);
+            let due_since = resumption.map_or(acknowledged_at, |it| it.end);
+            if self.history.global_timing.get_deadline(due_since) < event.start
+                && self.relations.has_full_view(event.account, key)
+            {
+                let wait = event.start - due_since;
+                let description =
+                    format_args!("{key} delivered #{sequence} after {wait:?} on an open stream");
+                let operations = [resumption.unwrap_or(subscription.opening), event];
+                findings.violations.push(ViolationKind::LateDelivery, &operations, description);
+            }
+        }
         if let Some(entry) = find_live_entry(sequence)
             && entry.account != event.account
         {

@@ -15,12 +15,14 @@ fn create_history(sequences: &[u64]) -> History {
     for sequence in 2..=4 {
         history.append_text(ALICE, MESSAGES, sequence, sequence.into());
     }
-    for &sequence in sequences {
-        let entry = create_entry(sequence, sequence as u32);
-        let event = Reply::MessageEvent { conversation: CONVERSATION, entry };
-        history.push(BOB, Call::ReceiveEvent, event);
-    }
+    sequences.iter().for_each(|&sequence| receive_message(&mut history, sequence));
     history
+}
+
+fn receive_message(history: &mut History, sequence: u64) {
+    let entry = create_entry(sequence, sequence as u32);
+    let event = Reply::MessageEvent { conversation: CONVERSATION, entry };
+    history.push(BOB, Call::ReceiveEvent, event);
 }
 
 #[test]
@@ -55,6 +57,30 @@ fn undelivered_message_is_late_after_the_lag_limit() {
             history.assert_violations(expected);
         }
     }
+}
+
+#[test]
+fn message_that_arrives_after_the_lag_limit_is_late_unless_its_device_was_offline() {
+    for offline_ms in [None, Some(120_000)] {
+        for (wait_ms, expected) in [(9_000, &[][..]), (10_100, &[LateDelivery])] {
+            let mut history = create_history(&[2, 3]);
+            if let Some(offline_ms) = offline_ms {
+                history.advance_ms(offline_ms);
+                history.push(BOB, Call::ResumeStream, Reply::Done);
+            }
+            history.advance_ms(wait_ms);
+            receive_message(&mut history, 4);
+            history.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn message_from_before_the_subscription_is_never_late() {
+    let mut history = create_history(&[]);
+    history.advance_ms(20_000);
+    receive_message(&mut history, 1);
+    history.assert_violations(&[]);
 }
 
 #[test]
