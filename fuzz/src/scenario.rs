@@ -23,6 +23,7 @@ pub fn run_scenario(cluster: &mut Cluster) -> Option<()> {
         token,
         since: None,
         is_resumed: false,
+        credit_bytes: u32::MAX,
     })?;
     Some(())
 }

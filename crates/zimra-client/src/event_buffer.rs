@@ -1,17 +1,26 @@
-//! The events that wait for a stream's reader, bounded in bytes.
+//! The events that wait for a stream's reader, bounded in bytes by the credit of its satellite.
+//!
+//! The bound is a *window*: what the reader takes in [`WINDOW_DURATION`]. So a fast reader never waits
+//! for a round trip, and an event waits for little of a slow reader's time behind earlier ones.
 
+use std::mem;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use futures::{Stream, StreamExt};
 use zimra_protocol::api::Event;
-use zimra_protocol::{Cursor, Error, codec};
+use zimra_protocol::{Cursor, Error, MonotonicTime};
 
-/// A buffer that holds this much takes no further batch.
-pub(crate) const MAX_BUFFERED_BYTES: usize = 64 * 1024;
+/// The window of a stream that has not been read lately.
+pub(crate) const MIN_WINDOW_BYTES: usize = 64 * 1024;
+/// The window of an account's only stream. Several streams divide it.
+pub(crate) const MAX_WINDOW_BYTES: usize = 2 * 1024 * 1024;
+/// It exceeds the round trip of a ground link, and of a satellite's fetch of the next batch.
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// Less than any window, so a reader that has taken all events leaves its satellite some credit.
+const PROGRESS_BYTES: usize = MIN_WINDOW_BYTES / 2;
 
 /// Consecutive events, and the cursor that resumes after them.
 pub struct EventBatch {
@@ -24,34 +33,62 @@ type Item = Result<(EventBatch, usize), Error>;
 
 pub struct BatchSender {
     items: UnboundedSender<Item>,
-    buffered_bytes: Arc<AtomicUsize>,
+    /// Includes what the reader has taken, but not yet reported.
+    buffered_bytes: usize,
+    /// What the reader took in the previous period of [`WINDOW_DURATION`], and in the current one.
+    read_bytes: [usize; 2],
+    period_start: MonotonicTime,
 }
 
 pub struct BatchReceiver {
     items: UnboundedReceiver<Item>,
-    buffered_bytes: Arc<AtomicUsize>,
+    unreported_bytes: usize,
 }
 
 pub fn create_buffer() -> (BatchSender, BatchReceiver) {
-    let ((sender, receiver), buffered_bytes) = (mpsc::unbounded(), Arc::default());
-    let sender = BatchSender { items: sender, buffered_bytes: Arc::clone(&buffered_bytes) };
-    (sender, BatchReceiver { items: receiver, buffered_bytes })
+    let (items, receiver) = mpsc::unbounded();
+    let (buffered_bytes, read_bytes, period_start) = Default::default();
+    let sender = BatchSender { items, buffered_bytes, read_bytes, period_start };
+    (sender, BatchReceiver { items: receiver, unreported_bytes: 0 })
 }
 
 impl BatchSender {
-    pub(crate) fn is_full(&self) -> bool {
-        self.buffered_bytes.load(Ordering::Relaxed) >= MAX_BUFFERED_BYTES
+    /// Returns the unused part of the window, for one of an account's `stream_count` streams.
+    pub(crate) fn count_free_bytes(&self, stream_count: usize) -> usize {
+        let [previous_bytes, current_bytes] = self.read_bytes;
+        let max_bytes = MAX_WINDOW_BYTES / stream_count.max(1);
+        let window_bytes = previous_bytes.max(current_bytes).min(max_bytes).max(MIN_WINDOW_BYTES);
+        window_bytes.saturating_sub(self.buffered_bytes)
     }
 
-    /// The caller checks [`Self::is_full`] first.
-    pub(crate) fn send_batch(&self, batch: EventBatch) {
-        let size_bytes = size_of_val(&batch.events[..]) + codec::measure_size(&batch.events);
-        self.buffered_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+    /// Handles a result of [`BatchReceiver::take_progress`].
+    pub(crate) fn record_progress(&mut self, size_bytes: usize, now: MonotonicTime) {
+        let period_duration = now - self.period_start;
+        if period_duration >= WINDOW_DURATION {
+            let share = WINDOW_DURATION.div_duration_f64(period_duration);
+            self.read_bytes = [(self.read_bytes[1] as f64 * share) as usize, 0];
+            self.period_start = now;
+        }
+        self.read_bytes[1] += size_bytes;
+        self.buffered_bytes -= size_bytes;
+    }
+
+    /// `size_bytes` is the size of the events of `batch`.
+    pub(crate) fn send_batch(&mut self, batch: EventBatch, size_bytes: usize) {
+        self.buffered_bytes += size_bytes;
         self.items.unbounded_send(Ok((batch, size_bytes))).ok();
     }
 
     pub(crate) fn send_error(&self, error: Error) {
         self.items.unbounded_send(Err(error)).ok();
+    }
+}
+
+impl BatchReceiver {
+    /// Returns the `size_bytes` of a `Command::ReportProgress`, if one is due. The reader asks after
+    /// each batch.
+    pub fn take_progress(&mut self) -> Option<usize> {
+        (self.unreported_bytes >= PROGRESS_BYTES).then(|| mem::take(&mut self.unreported_bytes))
     }
 }
 
@@ -61,8 +98,27 @@ impl Stream for BatchReceiver {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let item = ready!(self.items.poll_next_unpin(context)?);
         Poll::Ready(item.map(|(batch, size_bytes)| {
-            self.buffered_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+            self.unreported_bytes += size_bytes;
             Ok(batch)
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_is_what_the_reader_takes_in_half_a_second() {
+        let (mut sender, _receiver) = create_buffer();
+        let mut now = MonotonicTime(0);
+        for (interval_ms, expected_kib) in [(1, 2048), (50, 320), (125, 128), (5000, 64)] {
+            for _ in 0..1000 {
+                now = now + Duration::from_millis(interval_ms);
+                sender.buffered_bytes += PROGRESS_BYTES;
+                sender.record_progress(PROGRESS_BYTES, now);
+            }
+            assert_eq!(sender.count_free_bytes(1), expected_kib * 1024, "{interval_ms} ms");
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::event_buffer::BatchReceiver;
 /// A session's events, in order per conversation, without gaps or duplicates.
 ///
 /// The stream continues across changes of satellite and outages of any length. If its reader falls
-/// behind, it pauses and later resumes from its cursor. An error, such as a revoked token, is the
+/// behind, its satellite waits for it. An error, such as a revoked token, is the
 /// last item.
 pub struct EventStream {
     batches: BatchReceiver,
@@ -56,6 +56,9 @@ impl Stream for EventStream {
             if let Some(event) = self.events.next() {
                 self.cursor = Some(event.cursor);
                 return Poll::Ready(Some(Ok(event)));
+            }
+            if let Some(size_bytes) = self.batches.take_progress() {
+                self.client.send_command(Command::ReportProgress { key: self.key, size_bytes });
             }
             match ready!(self.batches.poll_next_unpin(context)?) {
                 Some(batch) => self.events = batch.events.into_iter(),

@@ -44,7 +44,7 @@ pub use archive::{
 };
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};
-pub use messaging::StreamRequest;
+pub use messaging::{StreamCredit, StreamRequest};
 pub use page_position::PagePosition;
 pub use recovery::{CellProgress, CellReplica, KnownCells};
 pub use reply_window::ReplyWindow;

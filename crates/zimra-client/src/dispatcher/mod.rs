@@ -89,6 +89,11 @@ pub enum Command {
         timeout: Duration,
         batches: BatchSender,
     },
+    /// The reader of a stream has taken events of `size_bytes`.
+    ReportProgress {
+        key: u64,
+        size_bytes: usize,
+    },
     CloseStream {
         key: u64,
     },
@@ -221,6 +226,9 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             Command::OpenStream { key, token, since, timeout, batches } => {
                 let stream = streams::Stream::new(token, since, now + timeout, batches);
                 self.streams.open_stream(key, stream, &mut self.context);
+            }
+            Command::ReportProgress { key, size_bytes } => {
+                self.streams.handle_progress(key, size_bytes, &mut self.context)
             }
             Command::CloseStream { key } => self.streams.close_stream(key, &mut self.context),
         }

@@ -208,6 +208,7 @@ impl<N: Network> Pool<N> {
             ClientFrame::Ping
             | ClientFrame::WatchLease { .. }
             | ClientFrame::Probe { .. }
+            | ClientFrame::AddCredit { .. }
             | ClientFrame::Acknowledge => {}
         }
         self.network.send_frame(satellite, frame);

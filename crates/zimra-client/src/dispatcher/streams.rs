@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::api::ClientFrame;
+use zimra_protocol::api::{ClientFrame, Event};
 use zimra_protocol::limits::check_stream_count;
 use zimra_protocol::{AccountId, Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
@@ -28,8 +28,6 @@ const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(64);
 /// satellite but the holder it would cost a call for each event, and one each second without any.
 pub(super) const FAILOVER_DELAYS: RangeInclusive<Duration> =
     CONFIRMATION_TIMEOUT..=CONFIRMATION_TIMEOUT.saturating_mul(2);
-/// The interval at which a paused stream checks whether its reader has caught up.
-const READER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SubscriptionState {
@@ -43,10 +41,13 @@ struct Subscription {
     id: u64,
     satellite: SatelliteId,
     state: SubscriptionState,
+    /// What the satellite may still send. Its last frame may have exceeded that.
+    credit_bytes: i64,
 }
 
 /// The key of each stream, by the frame ids of its subscriptions.
 type KeyIndex = FxHashMap<u64, u64>;
+type StreamCounts = FxHashMap<AccountId, usize>;
 
 pub(super) struct Stream {
     token: Token,
@@ -54,8 +55,6 @@ pub(super) struct Stream {
     batches: BatchSender,
     /// Known from the first batch on.
     account_id: Option<AccountId>,
-    /// Whether a batch found the reader's buffer full. The stream then has no subscription.
-    is_paused: bool,
     /// The deadline for the first batch, until that arrives.
     open_deadline: Option<MonotonicTime>,
     subscription: Option<Subscription>,
@@ -82,7 +81,6 @@ impl Stream {
             cursor,
             batches,
             account_id: None,
-            is_paused: false,
             open_deadline: Some(open_deadline),
             subscription: None,
             late_subscription: None,
@@ -112,8 +110,10 @@ impl Stream {
         });
         let id = context.allocate_frame_id();
         keys.insert(id, key);
-        self.subscription =
-            Some(Subscription { id, satellite, state: SubscriptionState::AwaitingConnection });
+        // The first frame shows the account, whose streams divide any larger window.
+        let credit_bytes = self.batches.count_free_bytes(usize::MAX) as i64;
+        let state = SubscriptionState::AwaitingConnection;
+        self.subscription = Some(Subscription { id, satellite, state, credit_bytes });
         self.subscribed_at = context.now.monotonic;
         self.subscribe_at = context.now.monotonic + CONFIRMATION_TIMEOUT;
         self.transmit_subscription(context);
@@ -121,12 +121,30 @@ impl Stream {
 
     fn transmit_subscription<N: Network>(&mut self, context: &mut Context<N>) {
         let (token, since, is_resumed) = (self.token, self.cursor, !self.is_opening());
-        if let Some(Subscription { id, satellite, state }) = &mut self.subscription
-            && *state == SubscriptionState::AwaitingConnection
-            && context
-                .try_send(*satellite, &ClientFrame::Subscribe { id: *id, token, since, is_resumed })
+        if let Some(subscription) = &mut self.subscription
+            && subscription.state == SubscriptionState::AwaitingConnection
         {
-            *state = SubscriptionState::Sent;
+            let (id, credit_bytes) = (subscription.id, subscription.credit_bytes as u32);
+            let frame = ClientFrame::Subscribe { id, token, since, is_resumed, credit_bytes };
+            if context.try_send(subscription.satellite, &frame) {
+                subscription.state = SubscriptionState::Sent;
+            }
+        }
+    }
+
+    /// Raises the credit of a confirmed subscription to the unused part of the window.
+    fn grant_credit<N: Network>(&mut self, stream_counts: &StreamCounts, context: &mut Context<N>) {
+        let stream_count = self.account_id.map_or(1, |account_id| stream_counts[&account_id]);
+        let free_bytes = self.batches.count_free_bytes(stream_count) as i64;
+        if let Some(subscription) = &mut self.subscription
+            && subscription.state == SubscriptionState::Confirmed
+            && free_bytes > subscription.credit_bytes.max(0)
+        {
+            let credit_bytes = (free_bytes - subscription.credit_bytes) as u32;
+            let frame = ClientFrame::AddCredit { id: subscription.id, credit_bytes };
+            if context.try_send(subscription.satellite, &frame) {
+                subscription.credit_bytes = free_bytes;
+            }
         }
     }
 
@@ -196,11 +214,6 @@ impl Stream {
         context: &mut Context<N>,
     ) {
         let now = context.now.monotonic;
-        self.is_paused &= self.batches.is_full();
-        if self.is_paused {
-            self.subscribe_at = now + READER_POLL_INTERVAL;
-            return;
-        }
         if let Some(Subscription { satellite, state, .. }) = self.subscription
             && state != SubscriptionState::Confirmed
         {
@@ -227,7 +240,7 @@ fn cancel_subscription<N: Network>(
     keys: &mut KeyIndex,
     context: &mut Context<N>,
 ) {
-    let Some(Subscription { id, satellite, state }) = subscription else { return };
+    let Some(Subscription { id, satellite, state, .. }) = subscription else { return };
     keys.remove(&id);
     if state != SubscriptionState::AwaitingConnection {
         context.try_send(satellite, &ClientFrame::Unsubscribe { id });
@@ -239,8 +252,8 @@ pub(super) struct Streams {
     /// By the key that the application's handle knows.
     streams: FxHashMap<u64, Stream>,
     keys: KeyIndex,
-    /// Includes the paused streams, which no satellite knows of.
-    stream_counts: FxHashMap<AccountId, usize>,
+    /// Includes the streams without credit, which no satellite counts.
+    stream_counts: StreamCounts,
     /// At or before the earliest timeout of a stream.
     scan_at: MonotonicTime,
 }
@@ -290,18 +303,27 @@ impl Streams {
         let is_expected_by_reader = stream.is_opening() || !batch.events.is_empty();
         stream.select_subscription(id, &mut self.keys, context);
         stream.confirm_subscription(context);
-        if stream.batches.is_full() {
-            // The batch is discarded. The next subscription starts before it.
-            stream.unsubscribe(&mut self.keys, context);
-            stream.is_paused = true;
-            stream.subscribe_at = context.now.monotonic + READER_POLL_INTERVAL;
-        } else {
-            stream.cursor = Some(batch.cursor);
-            if is_expected_by_reader {
-                stream.batches.send_batch(batch);
-            }
+        let size_bytes = Event::measure_total_size(&batch.events);
+        stream.subscription.iter_mut().for_each(|it| it.credit_bytes -= size_bytes as i64);
+        stream.cursor = Some(batch.cursor);
+        if is_expected_by_reader {
+            stream.batches.send_batch(batch, size_bytes);
+        }
+        if account_id.is_some() {
+            stream.grant_credit(&self.stream_counts, context);
         }
         self.scan_at = self.scan_at.min(stream.get_timeout());
+    }
+
+    pub(super) fn handle_progress<N: Network>(
+        &mut self,
+        key: u64,
+        size_bytes: usize,
+        context: &mut Context<N>,
+    ) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        stream.batches.record_progress(size_bytes, context.now.monotonic);
+        stream.grant_credit(&self.stream_counts, context);
     }
 
     pub(super) fn handle_error<N: Network>(
@@ -366,7 +388,7 @@ impl Streams {
         self.scan_at = context.now.monotonic;
     }
 
-    /// Fails, moves and resumes the streams that are due. Returns when to do that again.
+    /// Fails and moves the streams that are due. Returns when to do that again.
     pub(super) fn run_timers<N: Network>(&mut self, context: &mut Context<N>) -> MonotonicTime {
         let now = context.now.monotonic;
         if now < self.scan_at {

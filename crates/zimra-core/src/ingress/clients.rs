@@ -11,7 +11,9 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_replication::ReadTicket;
-use zimra_service::{CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamRequest};
+use zimra_service::{
+    CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamCredit, StreamRequest,
+};
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::groups::Groups;
@@ -29,7 +31,7 @@ use crate::worker::{TaskHandle, Worker};
 pub(crate) const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The open event streams of one connection, by the id that the client chose.
-type Streams = Rc<RefCell<BTreeMap<u64, TaskHandle>>>;
+type Streams = Rc<RefCell<BTreeMap<u64, (TaskHandle, StreamCredit)>>>;
 
 struct Connection {
     terminal: u64,
@@ -118,11 +120,17 @@ impl Clients {
                 };
                 self.admit_request(Ticket { class, arrived_at, deadline }, request);
             }
-            ClientFrame::Subscribe { id, token, since, is_resumed } => {
-                let request = StreamRequest { id, token, since, is_resumed };
+            ClientFrame::Subscribe { id, token, since, is_resumed, credit_bytes } => {
+                let credit = StreamCredit::new(credit_bytes);
+                let request = StreamRequest { id, token, since, is_resumed, credit };
                 self.start_stream(connection, streams, window.clone(), request)
             }
             ClientFrame::Unsubscribe { id } => _ = streams.borrow_mut().remove(&id),
+            ClientFrame::AddCredit { id, credit_bytes } => {
+                if let Some((_, credit)) = streams.borrow().get(&id) {
+                    credit.add_bytes(credit_bytes);
+                }
+            }
             ClientFrame::Acknowledge => window.handle_acknowledgement(),
             ClientFrame::Ping => worker.send_to_client(connection, ServerFrame::Pong),
             ClientFrame::Probe { token } => {
@@ -205,7 +213,7 @@ impl Clients {
         window: ReplyWindow,
         request: StreamRequest,
     ) {
-        let StreamRequest { id, token, .. } = request;
+        let (id, token, credit) = (request.id, request.token, request.credit.clone());
         let (context, open_streams) = (self.context.clone(), Rc::downgrade(streams));
         let task = self.context.worker.spawn_cancellable_task(async move {
             let RequestContext { worker, groups, scheduler, service, .. } = &*context;
@@ -228,7 +236,7 @@ impl Clients {
                 streams.borrow_mut().remove(&id);
             }
         });
-        streams.borrow_mut().insert(id, task);
+        streams.borrow_mut().insert(id, (task, credit));
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
 use super::{AccountSummary, SyncPosition};
-use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp};
+use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp, codec};
 
 /// A request about conversations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +154,22 @@ pub struct Event {
     pub cursor: Cursor,
     /// What happened.
     pub body: EventBody,
+}
+
+impl Event {
+    /// What an event occupies in memory besides its texts, on any platform.
+    const OVERHEAD_BYTES: usize = 160;
+
+    /// Returns the bytes that the event takes of a stream's credit, batches and frames.
+    pub fn measure_size(&self) -> usize {
+        const { assert!(size_of::<Self>() <= Self::OVERHEAD_BYTES) };
+        Self::OVERHEAD_BYTES + codec::measure_size(&self.body)
+    }
+
+    /// Returns the sum of the [sizes](Self::measure_size) of `events`.
+    pub fn measure_total_size(events: &[Self]) -> usize {
+        events.iter().map(Self::measure_size).sum()
+    }
 }
 
 /// What an event reports.

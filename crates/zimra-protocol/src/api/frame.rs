@@ -17,8 +17,9 @@ pub enum ClientFrame {
     /// the time for which a write has gone without any answer, plus any allowance for a lost packet.
     Request { id: u64, request: Request, elapsed_ms: u16 },
     /// Opens the event stream of the token's account after `since`, or at its current end. With
-    /// `is_resumed`, it continues a stream that already counts toward the account's limit.
-    Subscribe { id: u64, token: Token, since: Option<Cursor>, is_resumed: bool },
+    /// `is_resumed`, it continues a stream that already counts toward the account's limit. It is
+    /// sent events while their [sizes](Event::measure_size) total less than its credit.
+    Subscribe { id: u64, token: Token, since: Option<Cursor>, is_resumed: bool, credit_bytes: u32 },
     /// Closes an event stream.
     Unsubscribe { id: u64 },
     /// Asks for a [`ServerFrame::Pong`].
@@ -31,6 +32,8 @@ pub enum ClientFrame {
     /// Asks for a [`ServerFrame::Serving`], if the satellite serves the home cell of `token`. It
     /// waits in no queue.
     Probe { token: Token },
+    /// Increases the credit of an event stream.
+    AddCredit { id: u64, credit_bytes: u32 },
 }
 
 /// A frame from a satellite.

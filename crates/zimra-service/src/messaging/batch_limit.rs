@@ -27,21 +27,39 @@ pub(super) const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// Bounds each change, because one batch may consist of cached records, or have waited for the archive.
 const MAX_FACTOR: usize = 4;
 
+/// The two commits of a [round](super::stream_turns) take about this long.
+const ROUND_DURATION: Duration = Duration::from_millis(100);
+/// A stream fetches this much in about that time.
+const MAX_TURN_BYTES: usize = 256 * 1024;
+/// A batch's unsent events are discarded after this time.
+pub(super) const MAX_SEND_DURATION: Duration = TARGET_DURATION;
+
 /// A batch ends with the event that reaches either bound.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct BatchLimit {
     /// The most positions that the batch covers, and so the most records that it fetches.
     pub(super) length: usize,
     pub(super) size_bytes: usize,
+    /// No conversation yields with a smaller backlog, which takes less time than a round.
+    pub(super) min_turn_bytes: usize,
 }
 
 impl BatchLimit {
     /// The limit of a stream that is not behind. Its batches reserve no memory.
-    pub(super) const LIVE: Self = Self { length: 16, size_bytes: FRAME_BYTES };
+    pub(super) const LIVE: Self =
+        Self { length: 16, size_bytes: FRAME_BYTES, min_turn_bytes: MAX_TURN_BYTES };
 
-    /// Returns the limit that follows a batch of `event_count` events and `size_bytes`, whose
-    /// slowest step took `duration`. The next records probably have the size of these.
-    pub(super) fn adapt(self, event_count: usize, size_bytes: usize, duration: Duration) -> Self {
+    /// Returns the limit that follows a batch of `event_count` events and `size_bytes`, whose slower
+    /// call took `call_duration`. The next records probably have the size of these.
+    pub(super) fn adapt(
+        self,
+        event_count: usize,
+        size_bytes: usize,
+        call_duration: Duration,
+        send_duration: Duration,
+    ) -> Self {
+        // Sending is planned for half of its maximum, so that few events are discarded.
+        let duration = call_duration.max(2 * send_duration);
         let factor = TARGET_DURATION.div_duration_f64(duration).min(MAX_FACTOR as f64);
         let feasible_bytes = (size_bytes as f64 * factor) as usize;
         // A short batch that was in time shows no lower rate, and a late one may have timed out.
@@ -55,6 +73,12 @@ impl BatchLimit {
         Self {
             length: length.clamp(MIN_BATCH_LENGTH, MAX_DISTANCE as usize),
             size_bytes: next_bytes,
+            min_turn_bytes: match send_duration.is_zero() {
+                true => MAX_TURN_BYTES,
+                false => MAX_TURN_BYTES.min(
+                    (size_bytes as f64 * ROUND_DURATION.div_duration_f64(send_duration)) as usize,
+                ),
+            },
         }
     }
 

@@ -260,7 +260,7 @@ fn build_batch(
         build_events(service, subscription, (start, pass), &changes, find_record)?;
     if batch.position != start.0 {
         batch.is_full |= may_have_later_changes || !missing.is_empty();
-        return Ok(match find_turn(service, &state, reader, (start, pass), &batch) {
+        return Ok(match find_turn(service, &state, subscription, (start, pass), &batch) {
             Some(next_pass) => Err(Missing::Turn(batch, next_pass)),
             None => Ok(batch),
         });
@@ -296,7 +296,7 @@ fn build_batch(
 fn find_turn(
     service: &Service,
     state: &CellState,
-    reader: AccountKey,
+    subscription: &Subscription,
     (start, pass): (StreamPosition, Option<&StreamPass>),
     batch: &EventBatch,
 ) -> Option<StreamPass> {
@@ -313,7 +313,7 @@ fn find_turn(
             service.shared.cipher.decrypt_conversation(body.get_conversation_id())?;
         *shares.entry(conversation).or_default() += codec::measure_size(body) as u64;
     }
-    plan_turn(state, reader, (pass, position), &shares, position - start.get_complete())
+    plan_turn(state, subscription, (pass, position), &shares, position - start.get_complete())
 }
 
 /// Describes a stream that has continued `pass` from `start` to `position`.
@@ -365,8 +365,9 @@ fn build_events(
                 let membership = Membership { service, caller, conversation };
                 let cursor = encrypt_cursor(service, caller, position.0);
                 let body = build_body(membership, change, record.as_ref())?;
-                size_bytes += codec::measure_size(&body);
-                events.extend(body.map(|body| Event { cursor, body }));
+                let event = body.map(|body| Event { cursor, body });
+                size_bytes += event.as_ref().map_or(0, Event::measure_size);
+                events.extend(event);
             }
             // A page is consecutive, so it also covers the cached records between missing ones.
             Lookup::Ready(record) => {

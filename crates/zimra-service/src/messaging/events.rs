@@ -12,15 +12,13 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Event, ServerFrame};
-use zimra_protocol::{
-    AccountKey, Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token, codec,
-};
+use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token};
 
-use super::batch_limit::{BatchLimit, FRAME_BYTES, TARGET_DURATION};
+use super::batch_limit::{BatchLimit, FRAME_BYTES, MAX_SEND_DURATION, TARGET_DURATION};
 use super::event_batch::{EventBatch, Subscription, read_batch, read_first_batch};
 use super::lists::encrypt_cursor;
+use super::stream_credit::StreamCredit;
 use crate::accounts::decrypt_session;
-use crate::steps::{STEP_BYTES, STEP_INTERVAL};
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
 
@@ -33,13 +31,13 @@ const POLL_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
 const POLL_EXPIRY_INTERVAL: Duration = Duration::from_micros(200);
 
 /// The fields of a [`zimra_protocol::api::ClientFrame::Subscribe`].
-#[derive(Clone, Copy)]
 #[expect(missing_docs, reason = "the frame describes them")]
 pub struct StreamRequest {
     pub id: u64,
     pub token: Token,
     pub since: Option<Cursor>,
     pub is_resumed: bool,
+    pub credit: StreamCredit,
 }
 
 /// Asks an account's home cell for the next events.
@@ -105,7 +103,7 @@ pub(crate) async fn stream_events(
 
 async fn run_stream(
     service: &Service,
-    StreamRequest { id, token, since, is_resumed }: StreamRequest,
+    StreamRequest { id, token, since, is_resumed, credit }: StreamRequest,
     window: &ReplyWindow,
 ) -> Result<Infallible, Error> {
     let session = decrypt_session(service, &token)?;
@@ -117,73 +115,88 @@ async fn run_stream(
     let subscription = Subscription { session, token_hash, position, limit };
     let mut poll =
         PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
-    let sink = FrameSink { service, window, id, account };
+    let sink = FrameSink { service, window, credit: &credit, id, account };
     loop {
-        let (position, is_full) = if poll.is_first || poll.may_wait() {
-            let EventBatch { events, position, is_full, .. } =
+        if !poll.is_first {
+            // A stream that is not read holds no events, which would miss deletions.
+            credit.wait_until_available().await;
+        }
+        let (position, next_limit) = if poll.is_first || poll.may_wait() {
+            let EventBatch { mut events, mut position, mut is_full, .. } =
                 poll_batch(service, &mut poll).await?;
-            if !events.is_empty() || poll.is_first {
-                if is_full {
-                    limit = limit.adapt(events.len(), codec::measure_size(&events), Duration::ZERO);
-                }
-                let cursor = encrypt_cursor(service, account, position);
-                sink.send_frame(events, cursor, poll.is_first, is_full).await;
+            if let Some(start) = poll.subscription.position.filter(|_| !credit.is_available()) {
+                // The first frame confirms the subscription, and needs no credit.
+                (events, position, is_full) = (Vec::new(), start, true);
             }
-            (position, is_full)
+            if !events.is_empty() || poll.is_first {
+                let event_count = events.len();
+                let cursor = encrypt_cursor(service, account, position);
+                let size_bytes = sink.send_frame(events, cursor, poll.is_first).await;
+                if is_full {
+                    limit = limit.adapt(event_count, size_bytes, Duration::ZERO, Duration::ZERO);
+                }
+            }
+            (position, is_full.then_some(limit))
         } else {
             Box::pin(deliver_backlog(sink, &mut poll, &mut limit)).await?
         };
         (poll.subscription.position, poll.is_first) = (Some(position), false);
-        (poll.subscription.limit, poll.duration) = match is_full {
-            true => (limit, Duration::ZERO),
-            false => (BatchLimit::LIVE, MIN_POLL_DURATION),
+        (poll.subscription.limit, poll.duration) = match next_limit {
+            Some(limit) => (limit, Duration::ZERO),
+            None => (BatchLimit::LIVE, MIN_POLL_DURATION),
         };
     }
 }
 
 /// Delivers one batch of a stream that is behind, and adapts `limit`. Returns the position after its
-/// events, and whether more follow.
+/// events, and the limit of the next batch if more follow.
 async fn deliver_backlog(
     sink: FrameSink<'_>,
     poll: &mut PollEvents,
     limit: &mut BatchLimit,
-) -> Result<(u64, bool), Error> {
-    let FrameSink { service, window, account, .. } = sink;
-    let mut reservation = match limit.count_reserved_items() {
+) -> Result<(u64, Option<BatchLimit>), Error> {
+    let FrameSink { service, window, credit, account, .. } = sink;
+    let mut reservation = match poll.subscription.limit.count_reserved_items() {
         0 => None,
         item_count => Some(window.reserve_items(account, item_count).await),
     };
     let start = service.host.get_time().monotonic;
     let measure_duration = || service.host.get_time().monotonic - start;
-    let EventBatch { events, mut position, mut is_full, read_duration, .. } =
+    let EventBatch { events, mut position, is_full, read_duration, .. } =
         poll_batch(service, poll).await?;
     let poll_duration = measure_duration();
-    let mut unsent_bytes = codec::measure_size(&events);
+    let mut unsent_bytes = Event::measure_total_size(&events);
     let (mut events, mut event_count, mut size_bytes) = (events.into_iter(), 0, 0);
     while let frame = take_frame(&mut events)
         && let Some(last_cursor) = frame.last().map(|event| event.cursor)
     {
-        // Events that wait for a slow client would miss deletions and the revocation of its token.
-        let is_abandoned = events.len() > 0 && measure_duration() > poll_duration + TARGET_DURATION;
-        if is_abandoned {
-            events = Default::default();
-            position = decrypt_cursor(service, CursorKind::Inbox, account, last_cursor, "since")?;
-            is_full = true;
-        }
         let has_more = events.len() > 0;
         let cursor =
             if has_more { last_cursor } else { encrypt_cursor(service, account, position) };
         reservation.iter_mut().for_each(|it| it.limit_size(unsent_bytes));
         event_count += frame.len();
-        let frame_bytes = sink.send_frame(frame, cursor, false, has_more || is_full).await;
-        (size_bytes, unsent_bytes) =
-            (size_bytes + frame_bytes, unsent_bytes.saturating_sub(frame_bytes));
+        let frame_bytes = sink.send_frame(frame, cursor, false).await;
+        (size_bytes, unsent_bytes) = (size_bytes + frame_bytes, unsent_bytes - frame_bytes);
+        let get_time_left =
+            || (poll_duration + MAX_SEND_DURATION).saturating_sub(measure_duration());
+        if !credit.is_available() {
+            select(credit.wait_until_available(), service.sleep_for(get_time_left())).await;
+        }
+        // Events that wait for a slow client would miss deletions and the revocation of its token.
+        if has_more && (get_time_left().is_zero() || !credit.is_available()) {
+            position = decrypt_cursor(service, CursorKind::Inbox, account, last_cursor, "since")?;
+            break;
+        }
     }
-    let send_duration = measure_duration() - poll_duration;
-    let duration =
-        read_duration.max(poll_duration.saturating_sub(read_duration)).max(send_duration);
-    *limit = limit.adapt(event_count, size_bytes, duration);
-    Ok((position, is_full))
+    let call_duration = read_duration.max(poll_duration.saturating_sub(read_duration));
+    *limit =
+        limit.adapt(event_count, size_bytes, call_duration, measure_duration() - poll_duration);
+    if events.len() > 0 {
+        // A turn starts after a whole batch, and one of a single frame is never cut short.
+        let min_turn_bytes = limit.min_turn_bytes;
+        return Ok((position, Some(BatchLimit { min_turn_bytes, ..BatchLimit::LIVE })));
+    }
+    Ok((position, is_full.then_some(*limit)))
 }
 
 /// Removes the events of the next frame from `events`.
@@ -192,7 +205,7 @@ fn take_frame(events: &mut impl Iterator<Item = Event>) -> Vec<Event> {
     while size_bytes < FRAME_BYTES
         && let Some(event) = events.next()
     {
-        size_bytes += codec::measure_size(&event);
+        size_bytes += event.measure_size();
         frame.push(event);
     }
     frame
@@ -203,29 +216,21 @@ fn take_frame(events: &mut impl Iterator<Item = Event>) -> Vec<Event> {
 struct FrameSink<'a> {
     service: &'a Service,
     window: &'a ReplyWindow,
+    credit: &'a StreamCredit,
     id: u64,
     account: AccountKey,
 }
 
 impl FrameSink<'_> {
-    /// Sends `events`, waits until the next frame is due if the stream `has_more`, and returns their size.
-    async fn send_frame(
-        &self,
-        events: Vec<Event>,
-        cursor: Cursor,
-        is_first: bool,
-        has_more: bool,
-    ) -> usize {
-        let Self { service, window, id, account } = *self;
-        let (is_paced, size_bytes) = (has_more && !events.is_empty(), codec::measure_size(&events));
+    /// Sends `events`, and returns their size.
+    async fn send_frame(&self, events: Vec<Event>, cursor: Cursor, is_first: bool) -> usize {
+        let Self { service, window, credit, id, account } = *self;
+        let size_bytes = Event::measure_total_size(&events);
+        credit.take_bytes(size_bytes);
         service.messaging.event_count.update(|count| count + events.len() as u64);
         let account_id = is_first.then(|| service.shared.cipher.encrypt_account(account));
         let frame = ServerFrame::Events { id, events, cursor, account_id };
         window.send_frame(account, frame, size_bytes).await;
-        if is_paced {
-            // It has the rate of a background job, so little is in flight when its reader pauses it.
-            service.sleep_for(STEP_INTERVAL * size_bytes as u32 / STEP_BYTES as u32).await;
-        }
         size_bytes
     }
 }

@@ -22,6 +22,7 @@ mod promotions;
 mod record_cache;
 mod recounts;
 mod sender_erasure;
+mod stream_credit;
 mod stream_passes;
 mod stream_position;
 mod stream_turns;
@@ -49,6 +50,7 @@ pub(crate) use notices::{
 };
 pub(crate) use promotions::promote_members;
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
+pub use stream_credit::StreamCredit;
 
 use crate::Service;
 use crate::accounts::admit_request;

@@ -7,12 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use zimra_protocol::{AccountKey, ConversationKey};
+use zimra_protocol::ConversationKey;
 use zimra_social::CellState;
 use zimra_social::messaging::StreamPass;
 
-/// A smaller backlog takes less time than the two commits of a round.
-const MIN_BACKLOG_BYTES: u64 = 256 * 1024;
+use super::event_batch::Subscription;
 
 /// The size of each conversation's events in one batch.
 pub(super) type BatchShares = BTreeMap<ConversationKey, u64>;
@@ -21,11 +20,12 @@ pub(super) type BatchShares = BTreeMap<ConversationKey, u64>;
 /// `position`, after a batch with `shares` that has covered `position_count` positions.
 pub(super) fn plan_turn(
     state: &CellState,
-    reader: AccountKey,
+    subscription: &Subscription,
     (pass, position): (StreamPass, u64),
     shares: &BatchShares,
     position_count: u64,
 ) -> Option<StreamPass> {
+    let reader = subscription.session.account;
     let (inboxes, largest_share) = (&state.messaging.inboxes, *shares.values().max()?);
     // A conversation with a smaller share must be able to catch up during the round.
     let shares = shares.iter().filter(|(_, share)| 2 * **share >= largest_share);
@@ -36,7 +36,7 @@ pub(super) fn plan_turn(
         batch_bytes += share;
         backlog_bytes += share * end.saturating_sub(position) / position_count.max(1);
     }
-    if backlog_bytes < MIN_BACKLOG_BYTES.max(batch_bytes) {
+    if backlog_bytes < batch_bytes.max(subscription.limit.min_turn_bytes as u64) {
         return None;
     }
     let is_in_round = pass.get_round_end().is_some();

@@ -16,7 +16,7 @@ use super::TestCluster;
 use zimra_protocol::api::ServerFrame;
 
 use crate::ReplyWindow;
-use crate::{Service, StreamRequest};
+use crate::{Service, StreamCredit, StreamRequest};
 
 /// A latitude and a longitude.
 pub(crate) type Coordinates = (f64, f64);
@@ -136,12 +136,26 @@ impl<'a> TestUser<'a> {
         access_service: Service,
         since: Option<Cursor>,
     ) -> TestStream {
-        self.open_stream(access_service, since, false)
+        self.subscribe_with_credit(access_service, since, StreamCredit::new(u32::MAX))
+    }
+
+    pub(crate) fn subscribe_with_credit(
+        &self,
+        access_service: Service,
+        since: Option<Cursor>,
+        credit: StreamCredit,
+    ) -> TestStream {
+        self.open_stream(access_service, since, false, credit)
     }
 
     /// Continues a stream on the current holder, as a client does after a handoff.
     pub(crate) fn resume_stream(&self, since: Option<Cursor>) -> TestStream {
-        self.open_stream(self.cluster.get_holder(self.key.cell), since, true)
+        self.open_stream(
+            self.cluster.get_holder(self.key.cell),
+            since,
+            true,
+            StreamCredit::new(u32::MAX),
+        )
     }
 
     fn open_stream(
@@ -149,8 +163,9 @@ impl<'a> TestUser<'a> {
         access_service: Service,
         since: Option<Cursor>,
         is_resumed: bool,
+        credit: StreamCredit,
     ) -> TestStream {
-        let request = StreamRequest { id: 0, token: self.token, since, is_resumed };
+        let request = StreamRequest { id: 0, token: self.token, since, is_resumed, credit };
         let frames = Rc::<RefCell<Option<Vec<_>>>>::default();
         let (host, sink) = (access_service.host.clone(), frames.clone());
         let service = access_service.clone();

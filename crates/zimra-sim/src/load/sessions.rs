@@ -181,6 +181,9 @@ impl Session {
             if !std::mem::replace(&mut is_open, true) {
                 self.subscribed_since.set(Some(self.simulation.get_time()));
             }
+            if let Some(size_bytes) = receiver.take_progress() {
+                self.send_command(Command::ReportProgress { key, size_bytes });
+            }
             *cursor = batch.cursor;
             for event in batch.events {
                 let reply = self.simulation.checks.borrow().translator.translate_event(&event.body);

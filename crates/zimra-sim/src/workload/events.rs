@@ -50,7 +50,9 @@ impl Session {
     async fn receive_events(&self, since: &mut Option<Cursor>) -> Result<(), String> {
         let simulation = &self.device.simulation;
         let token = self.device.token.expect("a session's device has a token");
-        let frame = ClientFrame::Subscribe { id: 0, token, since: *since, is_resumed: false };
+        let (is_resumed, credit_bytes) = (false, u32::MAX);
+        let frame =
+            ClientFrame::Subscribe { id: 0, token, since: *since, is_resumed, credit_bytes };
         let address = self.device.select_address();
         let mut connection = Connection::new(simulation, address, frame);
         let start = simulation.get_time();

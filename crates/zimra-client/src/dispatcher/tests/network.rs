@@ -65,6 +65,8 @@ pub(super) struct MockNetwork {
     /// The size of a successful reply, if it is not empty.
     pub(super) reply_bytes: Option<usize>,
     pub(super) event_count: u64,
+    /// Without it, a subscription that has any credit is sent all events.
+    pub(super) max_batch_length: Option<u64>,
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
     pub(super) connect_times_ms: Vec<u64>,
@@ -76,8 +78,10 @@ pub(super) struct MockNetwork {
     /// The writes.
     pub(super) requests: Vec<ReceivedRequest>,
     pub(super) last_operation: Option<Operation>,
-    /// The number of events sent, by satellite and frame id.
-    pub(super) subscriptions: BTreeMap<(SatelliteId, u64), u64>,
+    /// The number of events sent and the remaining credit, by satellite and frame id.
+    pub(super) subscriptions: BTreeMap<(SatelliteId, u64), (u64, i64)>,
+    /// The subscriptions that have had their first frame, which needs no credit.
+    confirmed_ids: BTreeSet<u64>,
     link_idle_at_ms: u64,
     behaviours: BTreeMap<SatelliteId, Behaviour>,
     inputs: Vec<(u64, SatelliteId, Input)>,
@@ -93,10 +97,13 @@ impl MockNetwork {
 
     /// Sends each subscription the events that it lacks.
     pub(super) fn publish_events(&mut self) {
-        for ((satellite, id), sent_count) in self.subscriptions.clone() {
+        for ((satellite, id), (sent_count, credit_bytes)) in self.subscriptions.clone() {
             match self.get_behaviour(satellite) {
-                Behaviour::Healthy | Behaviour::OutboundCutOff if sent_count < self.event_count => {
-                    self.send_events(satellite, id, sent_count);
+                Behaviour::Healthy | Behaviour::OutboundCutOff
+                    if sent_count < self.event_count
+                        && (credit_bytes > 0 || !self.confirmed_ids.contains(&id)) =>
+                {
+                    self.send_events(satellite, id);
                 }
                 Behaviour::CutOff => {
                     self.close_stream(
@@ -137,14 +144,22 @@ impl MockNetwork {
         );
     }
 
-    fn send_events(&mut self, satellite: SatelliteId, id: u64, sent_count: u64) {
+    fn send_events(&mut self, satellite: SatelliteId, id: u64) {
         let encode_cursor = |count: u64| Cursor(u128::from(count).to_le_bytes());
-        let events = (sent_count + 1..=self.event_count).map(|sequence| Event {
-            cursor: encode_cursor(sequence),
-            body: EventBody::Read { conversation_id: ConversationId([0; 16]), sequence },
-        });
-        let (events, cursor) = (events.collect(), encode_cursor(self.event_count));
-        self.subscriptions.insert((satellite, id), self.event_count);
+        let (sent_count, credit_bytes) = self.subscriptions.get_mut(&(satellite, id)).unwrap();
+        self.confirmed_ids.insert(id);
+        let mut events = Vec::new();
+        let end =
+            self.event_count.min(self.max_batch_length.map_or(u64::MAX, |it| *sent_count + it));
+        let end = if *credit_bytes > 0 { end } else { 0 };
+        while *sent_count < end {
+            *sent_count += 1;
+            let (conversation_id, sequence) = (ConversationId([0; 16]), *sent_count);
+            let body = EventBody::Read { conversation_id, sequence };
+            let event = events.push_mut(Event { cursor: encode_cursor(sequence), body });
+            *credit_bytes -= event.measure_size() as i64;
+        }
+        let cursor = encode_cursor(*sent_count);
         let frame =
             ServerFrame::Events { id, events, cursor, account_id: Some(AccountId([3; 16])) };
         self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
@@ -205,14 +220,14 @@ impl Network for MockNetwork {
                     });
                 }
             }
-            ClientFrame::Subscribe { id, since, is_resumed, .. } => {
+            ClientFrame::Subscribe { id, since, is_resumed, credit_bytes, .. } => {
                 self.resumed_count += u64::from(is_resumed);
                 self.subscribe_times_ms.push(self.now_ms);
                 let sent_count =
                     since.map_or(self.event_count, |cursor| u128::from_le_bytes(cursor.0) as u64);
-                self.subscriptions.insert((satellite, id), sent_count);
+                self.subscriptions.insert((satellite, id), (sent_count, credit_bytes.into()));
                 if self.get_behaviour(satellite) == Behaviour::Healthy {
-                    self.send_events(satellite, id, sent_count);
+                    self.send_events(satellite, id);
                 }
             }
             ClientFrame::Unsubscribe { id } => drop(self.subscriptions.remove(&(satellite, id))),
@@ -225,6 +240,11 @@ impl Network for MockNetwork {
                     );
                     let release = Input::Frame(ServerFrame::LeaseReleased);
                     self.queue_input(time_ms - self.now_ms, satellite, release);
+                }
+            }
+            ClientFrame::AddCredit { id, credit_bytes } => {
+                if let Some((_, credit)) = self.subscriptions.get_mut(&(satellite, id)) {
+                    *credit += i64::from(credit_bytes);
                 }
             }
             ClientFrame::Acknowledge => {}

@@ -13,9 +13,10 @@ use zimra_protocol::limits::MAX_EVENT_STREAMS;
 use super::harness::{Harness, TIMEOUT, TOKEN};
 use super::network::Behaviour;
 use crate::dispatcher::Command;
-use crate::event_buffer::{BatchReceiver, MAX_BUFFERED_BYTES, create_buffer};
+use crate::event_buffer::{BatchReceiver, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, create_buffer};
 
 struct Reader {
+    key: u64,
     batches: BatchReceiver,
     event_count: u64,
 }
@@ -26,17 +27,20 @@ impl Reader {
         let (token, timeout) = (TOKEN, TIMEOUT);
         harness.send_command(Command::OpenStream { key, token, since: None, timeout, batches });
         harness.run_for(20);
-        Self { batches: receiver, event_count: 0 }
+        Self { key, batches: receiver, event_count: 0 }
     }
 
     /// Checks that the buffered events are consecutive, and returns the number read in total.
-    fn read_events(&mut self) -> Result<u64, ErrorCode> {
+    fn read_events(&mut self, harness: &mut Harness) -> Result<u64, ErrorCode> {
         while let Some(Some(batch)) = self.batches.next().now_or_never() {
             for event in batch.map_err(|error| error.code)?.events {
                 let EventBody::Read { sequence, .. } = event.body else { unreachable!() };
                 self.event_count += 1;
                 assert_eq!(sequence, self.event_count);
             }
+        }
+        if let Some(size_bytes) = self.batches.take_progress() {
+            harness.send_command(Command::ReportProgress { key: self.key, size_bytes });
         }
         Ok(self.event_count)
     }
@@ -48,7 +52,7 @@ fn publish_events(harness: &mut Harness, event_count: u64, readers: &mut [Reader
         harness.get_network().event_count += 1;
         harness.run_for(5);
         for reader in &mut *readers {
-            reader.read_events().unwrap();
+            reader.read_events(harness).unwrap();
         }
     }
     harness.run_for(100);
@@ -72,7 +76,7 @@ fn r15_streams_move_gradually_without_gap_or_duplicate() {
     let mut readers: Vec<_> = (0..50).map(|key| Reader::open(&mut harness, key)).collect();
     publish_events(&mut harness, 1000, &mut readers);
 
-    assert!(readers.iter_mut().all(|reader| reader.read_events() == Ok(1000)));
+    assert!(readers.iter_mut().all(|reader| reader.read_events(&mut harness) == Ok(1000)));
     let network = harness.get_network();
     assert!(network.subscriptions.keys().all(|(satellite, _)| *satellite == next_owner));
     let move_times_ms = &network.subscribe_times_ms[50..];
@@ -89,7 +93,7 @@ fn stream_leaves_failed_satellite_without_any_request() {
         let owner = harness.tenure.owner;
         harness.get_network().set_behaviour(owner, failure.clone());
         publish_events(&mut harness, 800, &mut readers);
-        assert_eq!(readers[0].read_events(), Ok(810), "{failure:?}");
+        assert_eq!(readers[0].read_events(&mut harness), Ok(810), "{failure:?}");
     }
 }
 
@@ -98,10 +102,34 @@ fn slow_reader_pauses_stream_and_misses_nothing() {
     let mut harness = Harness::start(0);
     let mut reader = Reader::open(&mut harness, 0);
     publish_events(&mut harness, 1000, &mut []);
-    assert!(harness.get_network().subscriptions.is_empty());
-    assert!(reader.read_events().unwrap() <= (MAX_BUFFERED_BYTES / size_of::<Event>()) as u64);
-    harness.run_for(100);
-    assert_eq!(reader.read_events(), Ok(1000));
+    // A move grants no further credit.
+    harness.run_until(harness.get_handoff_ms() + 5000);
+    assert_eq!(harness.get_network().resumed_count, 1);
+    let event_count = reader.read_events(&mut harness).unwrap();
+    assert!(event_count <= (MIN_WINDOW_BYTES / size_of::<Event>()) as u64);
+    publish_events(&mut harness, 20, std::slice::from_mut(&mut reader));
+    assert_eq!(reader.read_events(&mut harness), Ok(1020));
+}
+
+#[test]
+fn window_grows_for_a_fast_reader_and_is_divided_among_the_streams_of_an_account() {
+    for stream_count in [1, 8] {
+        let mut harness = Harness::start(0);
+        let mut readers =
+            Vec::from_iter((0..stream_count).map(|key| Reader::open(&mut harness, key)));
+        let network = harness.get_network();
+        (network.event_count, network.max_batch_length) = (u64::MAX, Some(150));
+        let mut window_bytes = 0;
+        for _ in 0..10 {
+            harness.run_for(100);
+            let previous_count = readers[0].event_count;
+            let event_count = readers[0].read_events(&mut harness).unwrap() - previous_count;
+            window_bytes = event_count as usize * size_of::<Event>();
+        }
+        let max_bytes = MAX_WINDOW_BYTES / stream_count as usize;
+        assert!((max_bytes / 4..=max_bytes).contains(&window_bytes), "{window_bytes}");
+        assert_eq!(harness.get_network().subscribe_times_ms.len() as u64, stream_count);
+    }
 }
 
 #[test]
@@ -110,15 +138,18 @@ fn stream_limit_of_an_account_includes_paused_streams() {
     let keys = 1..=MAX_EVENT_STREAMS as u64;
     let mut paused_readers = Vec::from_iter(keys.map(|key| Reader::open(&mut harness, key)));
     for _ in 0..2 {
-        harness.get_network().event_count += (MAX_BUFFERED_BYTES / size_of::<Event>()) as u64;
+        harness.get_network().event_count += (MIN_WINDOW_BYTES / size_of::<Event>()) as u64;
         harness.run_for(100);
     }
-    assert!(harness.get_network().subscriptions.is_empty());
-    assert_eq!(Reader::open(&mut harness, 0).read_events(), Err(ErrorCode::RateLimited));
+    assert!(harness.get_network().subscriptions.values().all(|(_, credit)| *credit <= 0));
+    assert_eq!(
+        Reader::open(&mut harness, 0).read_events(&mut harness),
+        Err(ErrorCode::RateLimited)
+    );
 
     harness.send_command(Command::CloseStream { key: 1 });
-    assert_eq!(Reader::open(&mut harness, 0).read_events(), Ok(0));
-    assert!(paused_readers[1].read_events().is_ok());
+    assert_eq!(Reader::open(&mut harness, 0).read_events(&mut harness), Ok(0));
+    assert!(paused_readers[1].read_events(&mut harness).is_ok());
 }
 
 #[test]
@@ -127,7 +158,7 @@ fn permanent_error_ends_stream() {
     let mut reader = Reader::open(&mut harness, 0);
     harness.get_network().default_behaviour = Behaviour::Failing(ErrorCode::Unauthenticated.into());
     harness.run_for(3000);
-    assert_eq!(reader.read_events(), Err(ErrorCode::Unauthenticated));
+    assert_eq!(reader.read_events(&mut harness), Err(ErrorCode::Unauthenticated));
     assert_eq!(harness.get_network().subscribe_times_ms.len(), 1);
 }
 
@@ -138,11 +169,11 @@ fn outage_fails_opening_stream_but_not_open_one() {
     harness.get_network().default_behaviour = Behaviour::CutOff;
     let mut opening_reader = Reader::open(&mut harness, 1);
     harness.run_for(20_000);
-    assert_eq!(opening_reader.read_events(), Err(ErrorCode::Unavailable));
+    assert_eq!(opening_reader.read_events(&mut harness), Err(ErrorCode::Unavailable));
 
     harness.get_network().default_behaviour = Behaviour::Healthy;
     publish_events(&mut harness, 600, &mut readers);
-    assert_eq!(readers[0].read_events(), Ok(600));
+    assert_eq!(readers[0].read_events(&mut harness), Ok(600));
 }
 
 #[test]
@@ -153,7 +184,7 @@ fn stream_opens_although_every_satellite_confirms_slowly() {
     harness.run_for(3000);
     harness.get_network().event_count += 1;
     harness.run_for(20_000);
-    assert_eq!(reader.read_events(), Ok(1));
+    assert_eq!(reader.read_events(&mut harness), Ok(1));
 }
 
 #[test]
@@ -163,7 +194,7 @@ fn first_batch_may_take_the_whole_timeout() {
     let mut reader = Reader::open(&mut harness, 0);
     harness.get_network().event_count += 1;
     harness.run_for(20_000);
-    assert_eq!(reader.read_events(), Ok(1), "the stream does not open");
+    assert_eq!(reader.read_events(&mut harness), Ok(1), "the stream does not open");
     assert_eq!(harness.get_network().subscriptions.len(), 1);
 }
 
@@ -183,7 +214,11 @@ fn idle_stream_leaves_a_paused_satellite_within_two_seconds() {
     harness.get_network().set_behaviour(owner, Behaviour::Paused);
     harness.get_network().event_count += 1;
     harness.run_for(2000);
-    assert_eq!(reader.read_events(), Ok(1), "the stream is still on the paused satellite");
+    assert_eq!(
+        reader.read_events(&mut harness),
+        Ok(1),
+        "the stream is still on the paused satellite"
+    );
 }
 
 #[test]
@@ -227,7 +262,7 @@ fn every_stream_catches_up_after_any_sequence_of_faults() {
             readers
                 .iter_mut()
                 .skip(rng.random_range(0..4))
-                .for_each(|it| _ = it.read_events().unwrap());
+                .for_each(|it| _ = it.read_events(&mut harness).unwrap());
         }
         harness.get_network().processing_ms = 0;
         for satellite in faulty_satellites {
@@ -237,7 +272,7 @@ fn every_stream_catches_up_after_any_sequence_of_faults() {
         publish_events(&mut harness, 100, &mut readers);
         for _ in 0..100 {
             harness.run_for(100);
-            readers.iter_mut().for_each(|reader| _ = reader.read_events().unwrap());
+            readers.iter_mut().for_each(|reader| _ = reader.read_events(&mut harness).unwrap());
         }
         assert!(readers.iter().all(|reader| reader.event_count == event_count), "seed {seed}");
     }

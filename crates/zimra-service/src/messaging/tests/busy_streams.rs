@@ -8,6 +8,8 @@ use zimra_social::messaging::{AppendMessage, encode_text};
 use zimra_social::streams::{Append, Record, StreamKey};
 
 use super::*;
+use crate::StreamCredit;
+use crate::messaging::batch_limit::FRAME_BYTES;
 use crate::testing::user::{LIMA, TestStream};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -110,9 +112,13 @@ impl<'a> Fixture<'a> {
 
 #[test]
 fn stream_keeps_up_with_a_far_conversation_also_while_its_reader_roams() {
-    for (is_roaming, message_count, text_bytes) in
-        [(false, 10, MAX_TEXT_BYTES), (true, 3, MAX_TEXT_BYTES), (false, 100, 500), (true, 50, 10)]
-    {
+    for (is_roaming, message_count, text_bytes) in [
+        (false, 25, MAX_TEXT_BYTES),
+        (false, 10, MAX_TEXT_BYTES),
+        (true, 3, MAX_TEXT_BYTES),
+        (false, 100, 500),
+        (true, 50, 10),
+    ] {
         let cluster = create_cluster();
         let mut fixture = Fixture::new(&cluster, 1);
         let mut stream = fixture.open_stream(is_roaming);
@@ -137,7 +143,7 @@ fn conversations_beyond_the_rate_of_a_stream_delay_no_other() {
         let mut stream = fixture.open_stream(is_roaming);
         for tick in 0..400 {
             (0..busy_count)
-                .for_each(|it| fixture.send_messages(it, 10 / busy_count, MAX_TEXT_BYTES));
+                .for_each(|it| fixture.send_messages(it, 15 / busy_count, MAX_TEXT_BYTES));
             if tick % 5 == 0 {
                 fixture.send_messages(busy_count, 1, MAX_TEXT_BYTES);
                 (1..3).for_each(|it| fixture.send_messages(busy_count + it, 1, 10));
@@ -150,6 +156,69 @@ fn conversations_beyond_the_rate_of_a_stream_delay_no_other() {
         assert!(delays[0] > 15 * DELIVERY_TIME, "the stream kept up: {delays:?}");
         assert!(delays[busy_count..].iter().all(|&it| it < 7 * DELIVERY_TIME), "{delays:?}");
     }
+}
+
+#[test]
+fn quiet_conversation_waits_for_few_events_of_a_slow_reader() {
+    for (bytes_per_second, text_bytes, burst_ticks) in
+        [(1_000_000, 16_000, 1), (100_000, 16_000, 1), (100_000, 16_000, 25), (20_000, 10, 1)]
+    {
+        let cluster = create_cluster();
+        let mut fixture = Fixture::new(&cluster, 1);
+        let (home, credit) = (cluster.get_holder(fixture.reader.key.cell), StreamCredit::new(0));
+        let mut stream =
+            fixture.reader.subscribe_with_credit(home, Some(fixture.cursor), credit.clone());
+        fixture.send_messages(0, 2000, text_bytes);
+        for tick in 0..600 {
+            fixture.send_messages(0, 10, 10);
+            fixture.send_messages(1, usize::from(tick % 10 == 0 && tick < 300), 10);
+            // A socket's buffer makes a steady reader take its events in bursts.
+            credit.add_bytes(
+                u32::from(tick % burst_ticks == 0) * burst_ticks * bytes_per_second / 20,
+            );
+            fixture.receive_events(&mut stream);
+        }
+        let [(busy_count, _), (count, delay)] = fixture.deliveries[..] else { unreachable!() };
+        let share =
+            (busy_count * (text_bytes as u64 + 200)) as f64 / f64::from(30 * bytes_per_second);
+        assert!((0.7..1.1).contains(&share), "{share} of {bytes_per_second} bytes a second");
+        let frame_duration = Duration::from_secs(FRAME_BYTES as u64) / bytes_per_second;
+        assert!(
+            count == 30 && delay < 3 * (DELIVERY_TIME + frame_duration),
+            "{count} in {delay:?} at {bytes_per_second}"
+        );
+    }
+}
+
+#[test]
+fn stream_without_credit_sends_nothing_and_keeps_no_deleted_text() {
+    let cluster = create_cluster();
+    let mut fixture = Fixture::new(&cluster, 1);
+    let (reader, (sender, conversation_id)) = (fixture.reader, fixture.conversations[0]);
+    fixture.send_messages(0, 200, MAX_TEXT_BYTES);
+    cluster.advance_time(DELIVERY_TIME);
+    let credit = StreamCredit::new(0);
+    let stream = reader.subscribe_with_credit(
+        cluster.get_holder(reader.key.cell),
+        Some(fixture.cursor),
+        credit.clone(),
+    );
+    cluster.advance_time(5 * DELIVERY_TIME);
+    assert!(stream.has_first_frame() && stream.take_events().is_empty());
+
+    // The credit ends within a batch.
+    credit.add_bytes(100 * MAX_TEXT_BYTES as u32);
+    cluster.advance_time(5 * DELIVERY_TIME);
+    let sequence = select_messages(&stream.take_events()).len() as u64 + 1;
+    assert!((98..=103).contains(&sequence), "{sequence}");
+    sender.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).unwrap();
+    cluster.advance_time(2 * DELIVERY_TIME);
+    credit.add_bytes(u32::MAX);
+    cluster.advance_time(5 * DELIVERY_TIME);
+    let events = stream.take_events();
+    let messages = select_messages(&events);
+    assert!(messages.iter().map(|it| it.sequence).eq(sequence..=200));
+    assert_eq!(messages[0].content, zimra_protocol::api::MessageContent::Deleted);
 }
 
 #[test]
