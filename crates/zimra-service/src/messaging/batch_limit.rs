@@ -5,6 +5,7 @@
 //! what the slowest of those calls, or the sending to its client, carries in [`TARGET_DURATION`] at
 //! the rate of the last batch.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use super::stream_position::MAX_DISTANCE;
 pub(super) const FRAME_BYTES: usize = 32 * 1024;
 /// Each fetched page can exceed its part of this by one record, and a call's reply must fit a frame.
 const MAX_BATCH_BYTES: usize = MAX_FRAME_BYTES / 2;
+/// The batches of all of a worker's streams have this size together, besides one frame each.
+const MAX_WORKER_BYTES: usize = 16 * MAX_BATCH_BYTES;
 /// The conversations of one fetch.
 pub(super) const MAX_PAGE_COUNT: usize = 200;
 const _: () =
@@ -89,5 +92,63 @@ impl BatchLimit {
             return 0;
         }
         self.length.min(self.size_bytes / MAX_TEXT_BYTES + MAX_PAGE_COUNT)
+    }
+}
+
+/// The sum of the limits of a worker's batches in progress. The members of a group fall behind together.
+#[derive(Default)]
+pub(super) struct BatchBudget {
+    used_bytes: Cell<usize>,
+    batch_count: Cell<usize>,
+}
+
+/// Counts towards its [`BatchBudget`] until it is dropped.
+pub(super) struct BatchShare<'a> {
+    budget: &'a BatchBudget,
+    pub(super) limit: BatchLimit,
+}
+
+impl BatchBudget {
+    /// Reserves as much of `limit` as the other batches leave. It never waits.
+    pub(super) fn reserve_share(&self, limit: BatchLimit) -> BatchShare<'_> {
+        self.batch_count.update(|it| it + 1);
+        let free_bytes = MAX_WORKER_BYTES.saturating_sub(self.used_bytes.get());
+        // The streams of one account reserve less than three quarters, so they reduce no other's share.
+        let max_bytes = match free_bytes >= MAX_WORKER_BYTES / 4 {
+            true => free_bytes,
+            false => free_bytes.min(MAX_WORKER_BYTES / self.batch_count.get()),
+        };
+        let size_bytes = limit.size_bytes.min(max_bytes.max(FRAME_BYTES));
+        let length = (limit.length * size_bytes / limit.size_bytes).max(MIN_BATCH_LENGTH);
+        self.used_bytes.update(|it| it + size_bytes);
+        BatchShare { budget: self, limit: BatchLimit { length, size_bytes, ..limit } }
+    }
+}
+
+impl Drop for BatchShare<'_> {
+    fn drop(&mut self) {
+        self.budget.batch_count.update(|it| it - 1);
+        self.budget.used_bytes.update(|it| it - self.limit.size_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_of_many_streams_have_a_common_bound_and_equal_shares() {
+        let budget = BatchBudget::default();
+        let limit = BatchLimit { length: 256, size_bytes: MAX_BATCH_BYTES, ..BatchLimit::LIVE };
+        let mut shares = Vec::from_iter((0..500).map(|_| budget.reserve_share(limit)));
+        assert!(shares[..8].iter().all(|it| it.limit.size_bytes == MAX_BATCH_BYTES));
+        for _ in 0..10_000 {
+            assert!(budget.used_bytes.get() <= MAX_WORKER_BYTES + 500 * FRAME_BYTES);
+            shares.remove(0);
+            shares.push(budget.reserve_share(limit));
+        }
+        assert!(shares.iter().all(|it| it.limit.size_bytes == MAX_WORKER_BYTES / 500));
+        drop(shares);
+        assert_eq!(budget.used_bytes.get(), 0);
     }
 }

@@ -160,6 +160,8 @@ async fn deliver_backlog(
         0 => None,
         item_count => Some(window.reserve_items(account, item_count).await),
     };
+    let share = service.messaging.batch_budget.reserve_share(poll.subscription.limit);
+    poll.subscription.limit = share.limit;
     let start = service.host.get_time().monotonic;
     let measure_duration = || service.host.get_time().monotonic - start;
     let EventBatch { events, mut position, is_full, read_duration, .. } =

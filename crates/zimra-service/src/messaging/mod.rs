@@ -73,6 +73,7 @@ pub(crate) struct WorkerState {
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
     backlog_cache: backlog_cache::BacklogCache,
+    batch_budget: batch_limit::BatchBudget,
     send_count: Cell<u64>,
     intent_lookup_count: Cell<u64>,
     event_count: Cell<u64>,
