@@ -54,8 +54,7 @@ The tester's script and variants of it, one run each, with a debug build on 32 c
 
 The larger batches alone explain the rows that keep up. The last three need the turns.
 
-**Open.** A stream reaches about 4.5 MB/s, because it sends at 6.5 MB/s and fetches in between. More needs flow control for each stream, since the client discards what overflows its 64 KiB.
-Another conversation's event waits for the batch in progress, and behind what the reader's sockets already hold. The members of a group each fetch their own copy.
+That limit of 4.5 MB/s ended with [flow control for each stream](stream-flow-control.md).
 
 **Tests.** `messaging/tests/busy_streams.rs`, and random sequences of passes in `stream_passes.rs` of `zimra-social`.
 Without turns, the quiet conversations of its overload test wait 19.7 s, and with them at most 5.4 s. Without larger batches, its test of the rate fails too.

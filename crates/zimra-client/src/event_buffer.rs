@@ -17,6 +17,8 @@ use zimra_protocol::{Cursor, Error, MonotonicTime};
 pub(crate) const MIN_WINDOW_BYTES: usize = 64 * 1024;
 /// The window of an account's only stream. Several streams divide it.
 pub(crate) const MAX_WINDOW_BYTES: usize = 2 * 1024 * 1024;
+/// What the windows of all of a client's streams have beyond their minimum.
+pub(crate) const MAX_EXTRA_BYTES: usize = 64 * MAX_WINDOW_BYTES;
 /// It exceeds the round trip of a ground link, and of a satellite's fetch of the next batch.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// Less than any window, so a reader that has taken all events leaves its satellite some credit.
@@ -53,12 +55,16 @@ pub fn create_buffer() -> (BatchSender, BatchReceiver) {
 }
 
 impl BatchSender {
-    /// Returns the unused part of the window, for one of an account's `stream_count` streams.
-    pub(crate) fn count_free_bytes(&self, stream_count: usize) -> usize {
+    /// Returns the unused part of the window, which grows to at most `max_bytes`.
+    pub(crate) fn count_free_bytes(&self, max_bytes: usize) -> usize {
         let [previous_bytes, current_bytes] = self.read_bytes;
-        let max_bytes = MAX_WINDOW_BYTES / stream_count.max(1);
         let window_bytes = previous_bytes.max(current_bytes).min(max_bytes).max(MIN_WINDOW_BYTES);
         window_bytes.saturating_sub(self.buffered_bytes)
+    }
+
+    /// Returns by how much the buffer exceeds the minimal window once `credit_bytes` have arrived.
+    pub(crate) fn count_extra_bytes(&self, credit_bytes: usize) -> usize {
+        (self.buffered_bytes + credit_bytes).saturating_sub(MIN_WINDOW_BYTES)
     }
 
     /// Handles a result of [`BatchReceiver::take_progress`].
@@ -118,7 +124,11 @@ mod tests {
                 sender.buffered_bytes += PROGRESS_BYTES;
                 sender.record_progress(PROGRESS_BYTES, now);
             }
-            assert_eq!(sender.count_free_bytes(1), expected_kib * 1024, "{interval_ms} ms");
+            assert_eq!(
+                sender.count_free_bytes(MAX_WINDOW_BYTES),
+                expected_kib * 1024,
+                "{interval_ms} ms"
+            );
         }
     }
 }

@@ -17,6 +17,7 @@ use zimra_protocol::{AccountId, Cursor, Error, ErrorCode, MonotonicTime, Satelli
 
 use super::pool::Work::RequestsOrStreams;
 use super::{BatchSender, Context, EventBatch, MIN_SCAN_INTERVAL, NEVER, Network, backoff};
+use crate::event_buffer::{MAX_EXTRA_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES};
 
 /// The time within which a satellite should send the first frame of a subscription.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,12 +48,22 @@ struct Subscription {
 
 /// The key of each stream, by the frame ids of its subscriptions.
 type KeyIndex = FxHashMap<u64, u64>;
-type StreamCounts = FxHashMap<AccountId, usize>;
+
+/// What bounds the windows of a client's streams.
+#[derive(Default)]
+struct Usage {
+    /// Includes the streams without credit, which no satellite counts.
+    stream_counts: FxHashMap<AccountId, usize>,
+    /// The sum of that of the streams.
+    extra_bytes: usize,
+}
 
 pub(super) struct Stream {
     token: Token,
     cursor: Option<Cursor>,
     batches: BatchSender,
+    /// Its part of [`MAX_EXTRA_BYTES`].
+    extra_bytes: usize,
     /// Known from the first batch on.
     account_id: Option<AccountId>,
     /// The deadline for the first batch, until that arrives.
@@ -80,6 +91,7 @@ impl Stream {
             token,
             cursor,
             batches,
+            extra_bytes: 0,
             account_id: None,
             open_deadline: Some(open_deadline),
             subscription: None,
@@ -110,8 +122,8 @@ impl Stream {
         });
         let id = context.allocate_frame_id();
         keys.insert(id, key);
-        // The first frame shows the account, whose streams divide any larger window.
-        let credit_bytes = self.batches.count_free_bytes(usize::MAX) as i64;
+        // The first frame is followed by the credit of any larger window.
+        let credit_bytes = self.batches.count_free_bytes(MIN_WINDOW_BYTES) as i64;
         let state = SubscriptionState::AwaitingConnection;
         self.subscription = Some(Subscription { id, satellite, state, credit_bytes });
         self.subscribed_at = context.now.monotonic;
@@ -133,9 +145,12 @@ impl Stream {
     }
 
     /// Raises the credit of a confirmed subscription to the unused part of the window.
-    fn grant_credit<N: Network>(&mut self, stream_counts: &StreamCounts, context: &mut Context<N>) {
-        let stream_count = self.account_id.map_or(1, |account_id| stream_counts[&account_id]);
-        let free_bytes = self.batches.count_free_bytes(stream_count) as i64;
+    fn grant_credit<N: Network>(&mut self, usage: &mut Usage, context: &mut Context<N>) {
+        let stream_count = self.account_id.map_or(1, |account_id| usage.stream_counts[&account_id]);
+        usage.extra_bytes -= self.extra_bytes;
+        let max_bytes = (MAX_WINDOW_BYTES / stream_count)
+            .min(MIN_WINDOW_BYTES + MAX_EXTRA_BYTES.saturating_sub(usage.extra_bytes));
+        let free_bytes = self.batches.count_free_bytes(max_bytes) as i64;
         if let Some(subscription) = &mut self.subscription
             && subscription.state == SubscriptionState::Confirmed
             && free_bytes > subscription.credit_bytes.max(0)
@@ -146,6 +161,9 @@ impl Stream {
                 subscription.credit_bytes = free_bytes;
             }
         }
+        let credit_bytes = self.subscription.map_or(0, |it| it.credit_bytes.max(0) as usize);
+        self.extra_bytes = self.batches.count_extra_bytes(credit_bytes);
+        usage.extra_bytes += self.extra_bytes;
     }
 
     fn unsubscribe<N: Network>(&mut self, keys: &mut KeyIndex, context: &mut Context<N>) {
@@ -252,8 +270,7 @@ pub(super) struct Streams {
     /// By the key that the application's handle knows.
     streams: FxHashMap<u64, Stream>,
     keys: KeyIndex,
-    /// Includes the streams without credit, which no satellite counts.
-    stream_counts: StreamCounts,
+    usage: Usage,
     /// At or before the earliest timeout of a stream.
     scan_at: MonotonicTime,
 }
@@ -274,8 +291,9 @@ impl Streams {
         let Some(mut stream) = self.streams.remove(&key) else { return };
         stream.unsubscribe(&mut self.keys, context);
         cancel_subscription(stream.late_subscription, &mut self.keys, context);
+        self.usage.extra_bytes -= stream.extra_bytes;
         if let Some(account_id) = stream.account_id
-            && let Entry::Occupied(mut stream_count) = self.stream_counts.entry(account_id)
+            && let Entry::Occupied(mut stream_count) = self.usage.stream_counts.entry(account_id)
         {
             *stream_count.get_mut() -= 1;
             if *stream_count.get() == 0 {
@@ -294,7 +312,7 @@ impl Streams {
         let Some(&key) = self.keys.get(&id) else { return };
         let Some(stream) = self.streams.get_mut(&key) else { return };
         if let Some(account_id) = account_id.filter(|_| stream.account_id.is_none()) {
-            let stream_count = self.stream_counts.entry(account_id).or_default();
+            let stream_count = self.usage.stream_counts.entry(account_id).or_default();
             if let Err(error) = check_stream_count(*stream_count) {
                 return self.fail_stream(key, error, context);
             }
@@ -310,7 +328,7 @@ impl Streams {
             stream.batches.send_batch(batch, size_bytes);
         }
         if account_id.is_some() {
-            stream.grant_credit(&self.stream_counts, context);
+            stream.grant_credit(&mut self.usage, context);
         }
         self.scan_at = self.scan_at.min(stream.get_timeout());
     }
@@ -323,7 +341,7 @@ impl Streams {
     ) {
         let Some(stream) = self.streams.get_mut(&key) else { return };
         stream.batches.record_progress(size_bytes, context.now.monotonic);
-        stream.grant_credit(&self.stream_counts, context);
+        stream.grant_credit(&mut self.usage, context);
     }
 
     pub(super) fn handle_error<N: Network>(

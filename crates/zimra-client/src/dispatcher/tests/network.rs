@@ -67,6 +67,8 @@ pub(super) struct MockNetwork {
     pub(super) event_count: u64,
     /// Without it, a subscription that has any credit is sent all events.
     pub(super) max_batch_length: Option<u64>,
+    /// Whether each subscription has an account of its own.
+    pub(super) has_many_accounts: bool,
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
     pub(super) connect_times_ms: Vec<u64>,
@@ -160,8 +162,12 @@ impl MockNetwork {
             *credit_bytes -= event.measure_size() as i64;
         }
         let cursor = encode_cursor(*sent_count);
-        let frame =
-            ServerFrame::Events { id, events, cursor, account_id: Some(AccountId([3; 16])) };
+        let frame = ServerFrame::Events {
+            id,
+            events,
+            cursor,
+            account_id: Some(AccountId([if self.has_many_accounts { id as u8 } else { 3 }; 16])),
+        };
         self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
     }
 

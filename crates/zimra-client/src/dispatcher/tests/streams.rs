@@ -13,7 +13,9 @@ use zimra_protocol::limits::MAX_EVENT_STREAMS;
 use super::harness::{Harness, TIMEOUT, TOKEN};
 use super::network::Behaviour;
 use crate::dispatcher::Command;
-use crate::event_buffer::{BatchReceiver, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, create_buffer};
+use crate::event_buffer::{
+    BatchReceiver, MAX_EXTRA_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, create_buffer,
+};
 
 struct Reader {
     key: u64,
@@ -130,6 +132,28 @@ fn window_grows_for_a_fast_reader_and_is_divided_among_the_streams_of_an_account
         assert!((max_bytes / 4..=max_bytes).contains(&window_bytes), "{window_bytes}");
         assert_eq!(harness.get_network().subscribe_times_ms.len() as u64, stream_count);
     }
+}
+
+#[test]
+fn windows_of_many_accounts_have_a_common_bound() {
+    let mut harness = Harness::start(0);
+    harness.get_network().has_many_accounts = true;
+    let mut readers = Vec::from_iter((0..80).map(|key| Reader::open(&mut harness, key)));
+    for size_bytes in [MAX_WINDOW_BYTES, MIN_WINDOW_BYTES] {
+        harness.get_network().event_count += (size_bytes / size_of::<Event>()) as u64;
+        harness.run_for(20);
+        readers.iter_mut().for_each(|reader| _ = reader.read_events(&mut harness).unwrap());
+    }
+    let sum_credit = |harness: &mut Harness| -> usize {
+        harness.get_network().subscriptions.values().map(|(_, credit)| *credit as usize).sum()
+    };
+    assert_eq!(sum_credit(&mut harness), MAX_EXTRA_BYTES + 80 * MIN_WINDOW_BYTES);
+
+    (0..79).for_each(|key| harness.send_command(Command::CloseStream { key }));
+    harness.get_network().event_count += (MIN_WINDOW_BYTES / size_of::<Event>()) as u64;
+    harness.run_for(20);
+    readers[79].read_events(&mut harness).unwrap();
+    assert_eq!(sum_credit(&mut harness), MAX_WINDOW_BYTES);
 }
 
 #[test]
