@@ -23,11 +23,11 @@ The directory shard of a cell keeps one more entry for it: a commit position, th
 The check before `CreateAccount` matters. Without it, refused sign-ups would raise the cell's index until it passed the recorded one.
 
 **Cost.** One call and one directory commit for each lease: about 110 a second for 16,000 cells. A sign-up takes one more round trip and commit, and the first of a lease two.
-A recovery election takes one round trip to the directory, or 2.7 s if the shard has no holder. Sends, posts and feed loads are unchanged.
+A recovery election takes one round trip to the directory, 2.7 s if the shard has no holder, and 5.7 s if no copy runs. Sends, posts and feed loads are unchanged.
 
 ## Options
 
-All but the first were rejected by reasoning.
+Except where noted, the others were rejected by reasoning.
 
 | Option | Result |
 |---|---|
@@ -37,6 +37,7 @@ All but the first were rejected by reasoning.
 | Only the winners of recovery elections on the arbiters | Passes the tester's script, whose backup is cold, but not a snapshot of a running satellite. |
 | The directory allocates each index | Needs placeholders for failed sign-ups in the dense tables, and hides the rollback, so writes are lost in silence. |
 | The election waits for the shard's holder | After a restart of the cluster, one dead directory voter would stop the sessions of all cells of its shard. The election asks the shard's copies instead. |
+| The election waits for at least one copy | Built first. A cell whose voters restarted while its shard's three were down never served, although sessions must not depend on the directory. It now continues after 5 s, unless an earlier answer has shown a loss. The claims below keep account ids unique then too. |
 | A rolled-back cell skips its numbers instead of waiting | The newer voters may only be down, and would be overwritten. |
 
 ## What no design detects
@@ -45,8 +46,19 @@ Roll back every disk that has a message or post, to a time after the last record
 serves in both or in neither, and it must serve after a power loss. A record of each write before its acknowledgement would be a third synchronous copy
 ([two-old-disks.md](two-old-disks.md)). Each sign-up and each lease is a record, so this never gives out an account id again, and the backup must be less than one lease old.
 
-**Not closed, found by reasoning.** The shard compares counts, not accounts. Suppose that a history commits an account and loses its lease before the record, a second history from old disks
-issues that index, and the first then returns with a higher lease number than the second's. Its count passes, and it finishes its sign-up. That needs all three voters rolled back and then brought
-forward again, or two histories that serve in turn without a forced recovery between them, whose lease numbers cannot be overtaken.
+## Counts do not identify accounts
+
+The first design compared only counts. In the simulator, a history committed an account and lost the directory before the record, then had 12 failovers. Old disks issued that index to a second account.
+The first disks returned with the higher lease number, and their count passed. The holder finished the first sign-up, so one id had two handles. Even before that, the second account's handle
+and the first one's password opened a session with that id, which other cells take for the second account.
+
+So each sign-up now claims its index in the cell's shard, with a hash of its random salt, and the first claim wins. The handle's claim, the holder's completion of a sign-up, and a sign-in to an
+unfinished account all wait for it. A holder that loses the claim deletes the account and skips a range of numbers.
+
+| Option | Result |
+|---|---|
+| A write-once claim for each index | Chosen. It needs no assumption about lease numbers. It costs one directory entry and commit for each sign-up, in parallel with the progress, so no round trip. |
+| The progress names its last account | Constant size, but a deletion erases everything that identifies an account, so the cell would need a new table. |
+| A lease deletes the unrecorded accounts of earlier ones | Needs a second commit in the cell for each sign-up, and fails for two histories with one lease number. |
 
 **Tests.** `zimra-sim/src/tests/rollbacks.rs`. Every simulation also checks that an account id has one handle.

@@ -2,7 +2,10 @@
 
 After [the progress entry](cell-progress-in-the-directory.md), four cases can still give out an id, a number or a handle twice. Each has an expected failure that asserts the
 promise. Each argument shows two runs that the deciding satellites cannot tell apart, of which the first must succeed. In all four, no running copy of the directory knows what was lost.
-While a shard continues from a current copy, it accepts each account index once, so no account can read another's data.
+While a shard continues from a current copy, it assigns each account index to one sign-up, so no account can read another's data. A current copy that is down does not help a shard that
+continues without it, after a forced recovery or from old disks. In no case does a lost account's token open a new one: its secret depends on the random salt of its password.
+
+For account ids, case 1 is a choice of key size and not an impossibility; see there.
 
 ## 1. Every disk is rolled back (`unmarked_restore`)
 
@@ -15,11 +18,13 @@ All disks, files and clocks are equal at T, and terminals store nothing. So both
 | Higher, or random | Run 1 has a gap after every power loss of the cluster, against P2. |
 | None until an operator confirms | A cluster no longer recovers by itself after a power loss. |
 | Decided by a record outside the backup | A backup is for the loss of the whole cluster, so no such record need exist. `mark-restored` is that record, supplied by the operator. |
+| Decided by the cursors and tokens that clients bring back | In run 2, the device that saw message 7 may be offline until after the next send. The cluster could only learn of the loss later, and a token does not prove it: an unknown session looks like a forged one. |
 
 An account id has no order to keep, so the argument is weaker there: it excludes only designs that keep the released keys. An index cannot follow the time, because clocks may be wrong and both runs
 may show the same one. So it must be random, and two runs with *n* sign-ups each then share an index with a probability of about *n*² / 2²⁸, which is 1 in 270 at 1,000.
 Random keys of 64 bits or more would make that negligible. They change every stored type and the archive's partitions, and a direct conversation's id, which holds two keys, would outgrow its 16 bytes.
-That was not built. The restored cluster stores nothing about the lost account, so the new one reads only what somebody later sends to a saved id.
+A random skip of indexes after each cold start is cheaper, but 28 bits must last for all of them: skips of up to 4,096 allow about 130,000, and still repeat an id after 1 in 20 restores with 100 sign-ups in each run.
+Neither was built. The restored cluster stores nothing about the lost account, so the new one reads only what somebody later sends to a saved id.
 
 ## 2. The lost voters start first (`lost_majority`)
 

@@ -212,6 +212,11 @@ impl Host for WorkerHost {
         Box::pin(async move { progress.record_progress(cell).await })
     }
 
+    fn claim_account(&self, account: AccountKey, sign_up: u64) -> HostFuture<()> {
+        let progress = self.progress.clone();
+        Box::pin(async move { progress.claim_account(account, sign_up).await })
+    }
+
     fn peek_progress(&self, group: GroupId) -> Option<CellProgress> {
         self.progress.peek_progress(group)
     }

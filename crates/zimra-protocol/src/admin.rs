@@ -202,6 +202,8 @@ pub struct ReplicaStatus {
     pub is_voter: bool,
     /// The lease number and index of the last log entry; `None` while the replica has no state.
     pub last_position: Option<(LeaseNumber, u64)>,
+    /// A committed position that the directory records, if a recovery election found the log to lack it.
+    pub missing_position: Option<(LeaseNumber, u64)>,
     /// The voters.
     pub voters: Vec<SatelliteId>,
     /// The replicas that are being staged.

@@ -93,6 +93,8 @@ pub struct GroupStatus {
     /// The satellites without whose answer a recovery election cannot finish. On the holder, the
     /// satellites that have restarted and whose new replica is not a voter yet.
     pub waiting_for: Vec<SatelliteId>,
+    /// A recorded position beyond the log, which stops this replica's recovery election.
+    pub missing_position: Option<(LeaseNumber, u64)>,
 }
 
 /// A frame for the engine with the same worker index on another satellite.

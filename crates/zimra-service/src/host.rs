@@ -122,8 +122,15 @@ pub trait Host {
     }
 
     /// Resolves once the directory has accepted the present lease and accounts of the held `cell`.
-    /// No other history of the cell can then give out their indexes.
     fn record_progress(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
+
+    /// Resolves once the directory has assigned the id of the held `account` to `sign_up`. If another
+    /// history of the cell has given that id out, the account is deleted and the lease ends.
+    fn claim_account(
+        &self,
+        account: AccountKey,
+        sign_up: u64,
+    ) -> LocalBoxFuture<'static, Result<(), Error>>;
 
     /// Returns the progress of `group` in the local copy of its directory shard, if there is one.
     fn peek_progress(&self, group: GroupId) -> Option<CellProgress>;

@@ -14,6 +14,8 @@ use crate::arguments::{CellArguments, ClusterArguments};
 
 /// The text output lists this many problems of each kind; `--json` lists all.
 const MAX_LISTED_PROBLEMS: usize = 10;
+const ROLLBACK_CAUSE: &str = "rolled back: its logs lack commits that the directory records. \
+                              Start a satellite with a newer replica, or run `zimra recover`";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -125,8 +127,9 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
 }
 
 fn describe_group(group: &GroupStatus) -> String {
+    let cause = if group.is_rolled_back { format!("; {ROLLBACK_CAUSE}") } else { String::new() };
     format!(
-        "{}: lease {}, holder {}, voters {}, unreachable {}, planes {}, hosts {}",
+        "{}: lease {}, holder {}, voters {}, unreachable {}, planes {}, hosts {}{cause}",
         group.name,
         group.lease_number,
         format_ids(group.holder.as_slice()),
@@ -147,6 +150,7 @@ fn describe_cell(status: &CellStatus) -> Vec<String> {
         format_row("cell", format_args!("{} {state}", status.cell)),
         format_row("lease number", status.lease_number),
     ];
+    lines.extend(status.is_rolled_back.then(|| format_row("cause", ROLLBACK_CAUSE)));
     lines.extend(status.owner.iter().map(|owner| format_row("owner", describe_satellite(owner))));
     lines.extend(
         status.replicas.iter().map(|voter| format_row("replica", describe_satellite(voter))),

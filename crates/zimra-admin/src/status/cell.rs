@@ -46,6 +46,8 @@ pub struct CellStatus {
     pub learners: Vec<SatelliteId>,
     /// The voters that do not answer, including those that a recovery is waiting for.
     pub unreachable: Vec<SatelliteId>,
+    /// See [`GroupStatus::is_rolled_back`].
+    pub is_rolled_back: bool,
     /// The satellite that should hold the lease now.
     pub scheduled_owner: SatelliteId,
     /// The time until the next scheduled handoff.
@@ -85,6 +87,7 @@ impl AdminClient {
             replicas: replicas.iter().map(|id| self.describe_satellite(*id, &reports)).collect(),
             learners: group.learners,
             unreachable: group.unreachable,
+            is_rolled_back: group.is_rolled_back,
             scheduled_owner: tenures[0].owner,
             next_handoff_ms: (tenures[0].end - now).as_millis() as u64,
         }

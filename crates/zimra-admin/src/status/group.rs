@@ -59,6 +59,8 @@ pub struct GroupStatus {
     pub learners: Vec<SatelliteId>,
     /// The voters that do not answer the other replicas or the operator, or have not rejoined.
     pub unreachable: Vec<SatelliteId>,
+    /// Whether every reachable log lacks a commit that the directory records, which stops the election.
+    pub is_rolled_back: bool,
     /// The number of hosts that have a reachable voter.
     pub host_count: usize,
     /// The number of orbital planes that have a reachable voter.
@@ -93,6 +95,7 @@ impl GroupStatus {
             voters: voters.to_vec(),
             learners: Vec::new(),
             unreachable: voters.to_vec(),
+            is_rolled_back: false,
             host_count: 0,
             plane_count: 0,
             outbox_age_ms: 0,
@@ -125,6 +128,12 @@ impl GroupStatus {
         let hosts = BTreeSet::from_iter(reachable.clone().map(|voter| schedule.get_host(*voter)));
         let planes =
             BTreeSet::from_iter(reachable.map(|it| schedule.get_constellation().get_plane(*it)));
+        let finds_loss = |it: &ReplicaStatus| {
+            it.group == replica.group && it.missing_position > replica.last_position
+        };
+        let voter_reports = replica.voters.iter().filter_map(|it| reports.get(it)?.as_ref().ok());
+        let is_rolled_back =
+            replica.holder.is_none() && voter_reports.flat_map(|it| &it.replicas).any(finds_loss);
         Self {
             name: replica.group.into(),
             lease_number: replica.lease_number,
@@ -132,6 +141,7 @@ impl GroupStatus {
             voters: replica.voters.clone(),
             learners: replica.learners.clone(),
             unreachable,
+            is_rolled_back,
             host_count: hosts.len(),
             plane_count: planes.len(),
             outbox_age_ms: replica.outbox_age_ms,
@@ -201,6 +211,7 @@ mod tests {
                 is_serving: satellite == voters[0],
                 is_voter: true,
                 last_position: Some((2, 1)),
+                missing_position: None,
                 voters: voters.to_vec(),
                 learners: Vec::new(),
                 unreachable: draining.to_vec(),
@@ -266,6 +277,20 @@ mod tests {
         let mut reports = create_reports(&voters, &[]);
         reports.insert(voters[1], Err(ErrorCode::Unavailable.into()));
         assert!(summarize_reports(&reports).lacks_copies(1));
+    }
+
+    #[test]
+    fn group_is_rolled_back_only_if_its_newest_log_lacks_the_recorded_position() {
+        let voters = [0, 1, 2].map(SatelliteId);
+        for (newest_position, is_rolled_back) in [((2, 2), true), ((5, 3), false)] {
+            let mut reports = create_reports(&voters, &[]);
+            let reports_by_voter = reports.values_mut().flatten();
+            let mut replicas = Vec::from_iter(reports_by_voter.flat_map(|it| &mut it.replicas));
+            replicas.iter_mut().for_each(|it| (it.holder, it.is_serving) = (None, false));
+            replicas[0].last_position = Some(newest_position);
+            replicas[1].missing_position = Some((5, 3));
+            assert_eq!(summarize_reports(&reports).is_rolled_back, is_rolled_back);
+        }
     }
 
     #[test]

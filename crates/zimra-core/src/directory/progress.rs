@@ -1,11 +1,11 @@
 //! Records each cell's progress in the directory, so that the loss of its newest replicas shows.
 //!
-//! Safety argument: a shard accepts a progress only from the highest lease that it has seen, and only
-//! with all accounts that it has seen. A lease creates no account before its first progress is
-//! accepted, and an account gets no handle or session before a progress that includes it is. So an
-//! account index is given out once, whatever happens to the cell's replicas, while the shard keeps
-//! its entry. The commit position in it stops a recovery election from old disks, and the recovery
-//! count makes a forced recovery skip other numbers than all earlier ones.
+//! Safety argument: an account gets no handle or session before its sign-up has claimed its index,
+//! and the first claim wins. So an index is given out once, whatever happens to the cell's replicas,
+//! while the shard keeps its entries. Accounts from before directory format 6 have no claim. For them,
+//! a shard accepts a progress only with all accounts that it has seen, and a lease creates no account
+//! before its first progress is accepted. The commit position in a progress stops a recovery election
+//! from old disks, and the recovery count makes a forced recovery skip other numbers than all earlier ones.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,9 +13,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
-use zimra_protocol::{CellId, Error, ErrorCode, GroupId, Priority, WorkerAddress, codec};
-use zimra_service::{CallOptions, CellProgress, Service};
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, GroupId, Priority, WorkerAddress, codec,
+};
+use zimra_service::{CallOptions, CellProgress, RETRY_DELAY, Service};
 use zimra_social::Command;
+use zimra_social::accounts::FinishSignUp;
 
 use super::{DirectoryEntry, DirectoryKey};
 use crate::group_state::GroupState;
@@ -32,6 +35,9 @@ const MAX_RECORD_DELAY: Duration = Duration::from_secs(16);
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers the longest round trip and a new connection.
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a recovery election tries to reach a copy of the shard. It is below the engine's
+/// `orphan_timeout`, after which the election discards the answer.
+const POSITION_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct ProgressRecorder {
     worker: Rc<Worker>,
@@ -39,6 +45,8 @@ pub(crate) struct ProgressRecorder {
     sender: Rc<CallSender>,
     /// The last accepted progress of each held group.
     accepted: RefCell<FxHashMap<GroupId, CellProgress>>,
+    /// The account indexes that the present lease of each held group has claimed.
+    claimed_indexes: RefCell<FxHashMap<GroupId, FxHashSet<u32>>>,
     /// The held groups whose present lease has proposed a skip.
     skipping_groups: RefCell<FxHashSet<GroupId>>,
     /// The groups for whose recovery elections a read is in flight.
@@ -48,8 +56,8 @@ pub(crate) struct ProgressRecorder {
 impl ProgressRecorder {
     pub(crate) fn new(worker: Rc<Worker>, groups: Rc<Groups>, sender: Rc<CallSender>) -> Self {
         groups.engine.borrow_mut().require_recorded_positions();
-        let (accepted, skipping_groups, pending_reads) = Default::default();
-        Self { worker, groups, sender, accepted, skipping_groups, pending_reads }
+        let (accepted, claimed_indexes, skipping_groups, pending_reads) = Default::default();
+        Self { worker, groups, sender, accepted, claimed_indexes, skipping_groups, pending_reads }
     }
 
     /// Runs on the holder of `cell`, and returns once its lease is recorded.
@@ -66,6 +74,7 @@ impl ProgressRecorder {
 
     pub(crate) fn handle_lease_released(&self, group: GroupId) {
         self.accepted.borrow_mut().remove(&group);
+        self.claimed_indexes.borrow_mut().remove(&group);
         self.skipping_groups.borrow_mut().remove(&group);
     }
 
@@ -104,6 +113,35 @@ impl ProgressRecorder {
             self.accepted.borrow_mut().insert(group, recorded);
         }
         get_progress().map(drop).map_err(Error::from)
+    }
+
+    /// Returns once the directory has assigned the index of `account` to `sign_up`. If another history
+    /// of the held cell has given it out, this deletes the account and ends the lease.
+    pub(crate) async fn claim_account(
+        &self,
+        account: AccountKey,
+        sign_up: u64,
+    ) -> Result<(), Error> {
+        let AccountKey { cell, index } = account;
+        let get_lease = || self.groups.get_served_lease(Target::Cell(cell));
+        let (group, lease_number) = get_lease().ok_or(ErrorCode::NotHolder)?;
+        if self.claimed_indexes.borrow().get(&group).is_some_and(|it| it.contains(&index)) {
+            return Ok(());
+        }
+        let claim = Some(DirectoryEntry::SignUp(sign_up));
+        let owner = self.sender.call_directory(DirectoryKey::Account(account), claim).await?;
+        if get_lease() != Some((group, lease_number)) {
+            return Err(ErrorCode::NotHolder.into());
+        }
+        if owner == claim {
+            self.claimed_indexes.borrow_mut().entry(group).or_default().insert(index);
+            return Ok(());
+        }
+        let deletion = codec::encode(&Command::from(FinishSignUp { index, owns_handle: false }));
+        self.groups.propose_command(group, deletion, Priority::Interactive).await?;
+        self.skip_lost_numbers(group).await?;
+        self.groups.engine.borrow_mut().end_lease_before(group, lease_number + 1);
+        Err(ErrorCode::NotHolder.into())
     }
 
     /// Skips one range of ids in each lease, however many tasks find that accounts are lost.
@@ -145,21 +183,27 @@ impl ProgressRecorder {
         }
     }
 
-    /// Starts a task that gives the recorded position to the recovery election of `group`. While
-    /// the shard has no holder, its copies answer, so that the cell's sessions do not wait for it.
+    /// Starts a task that gives the recorded position to the recovery election of `group`. The cell's
+    /// sessions must not depend on the shard, so without any copy of it the position is zero.
     pub(crate) fn start_position_read(self: &Rc<Self>, service: &Service, group: GroupId) {
         if !self.pending_reads.borrow_mut().insert(group) {
             return;
         }
         let (recorder, service) = (self.clone(), service.clone());
         self.worker.spawn_task(Box::pin(async move {
-            let progress = recorder.fetch_progress(&service, group).await;
+            let get_time = || recorder.worker.get_time().monotonic;
+            let deadline = get_time() + POSITION_READ_TIMEOUT;
+            let CellProgress { lease_number, commit_index, .. } = loop {
+                match recorder.fetch_progress(&service, group).await {
+                    None if get_time() < deadline => {
+                        recorder.worker.timers.sleep_until(get_time() + RETRY_DELAY).await
+                    }
+                    progress => break progress.unwrap_or_default(),
+                }
+            };
             recorder.pending_reads.borrow_mut().remove(&group);
-            if let Some(CellProgress { lease_number, commit_index, .. }) = progress {
-                let now = recorder.worker.get_time().monotonic;
-                let mut engine = recorder.groups.engine.borrow_mut();
-                engine.handle_recorded_position(now, group, (lease_number, commit_index));
-            }
+            let mut engine = recorder.groups.engine.borrow_mut();
+            engine.handle_recorded_position(get_time(), group, (lease_number, commit_index));
         }));
     }
 

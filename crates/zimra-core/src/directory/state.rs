@@ -1,5 +1,5 @@
-//! The replicated state of one directory shard. The entry of a cell or handle never changes, and a
-//! cell's progress never falls.
+//! The replicated state of one directory shard. The entry of a cell, handle or account never
+//! changes, and a cell's progress never falls.
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -28,12 +28,16 @@ pub(crate) enum DirectoryKey {
     ProvisionalHandle(Box<str>),
     /// Exists, in the cell's shard, once a holder of this group has recorded its progress.
     Progress(GroupId),
+    /// Exists, in the cell's shard, before the account with this id gets a handle or a session.
+    Account(AccountKey),
 }
 
 impl DirectoryKey {
     /// Returns the key's shard. The result decides where data is stored, so it never changes.
     pub(crate) fn select_shard(&self, shard_count: u16) -> u16 {
-        if let &Self::Progress(GroupId::Cell { cell, .. }) = self {
+        if let Self::Progress(GroupId::Cell { cell, .. }) | Self::Account(AccountKey { cell, .. }) =
+            *self
+        {
             return Self::Cell(cell).select_shard(shard_count);
         }
         let hash = u32::from_le_bytes(hash_value(self));
@@ -54,6 +58,8 @@ pub(crate) enum DirectoryEntry {
     /// The number of forced recoveries of the shard, or of a lost cell.
     RecoveryCount(u8),
     Progress(CellProgress),
+    /// Identifies the sign-up that has an account id.
+    SignUp(u64),
 }
 
 #[derive(Default)]
@@ -115,7 +121,7 @@ impl DirectoryState {
     /// registration is going to restore.
     pub(crate) fn may_have_lost(&self, key: &DirectoryKey) -> bool {
         self.is_registration_pending()
-            && !matches!(key, DirectoryKey::Progress(_))
+            && !matches!(key, DirectoryKey::Progress(_) | DirectoryKey::Account(_))
             && (matches!(key, DirectoryKey::Cell(_))
                 || self.get_entry(&DirectoryKey::RegisteredHandles).is_none())
     }
@@ -145,7 +151,7 @@ impl DirectoryState {
         let key = match key {
             Cell(cell) | ProvisionalCell(cell) => ProvisionalCell(cell),
             Handle(handle) | ProvisionalHandle(handle) => ProvisionalHandle(handle),
-            DirectoryKey::LostCell(_) | DirectoryKey::Progress(_) => key,
+            DirectoryKey::LostCell(_) | DirectoryKey::Progress(_) | DirectoryKey::Account(_) => key,
             _ => return None,
         };
         Some(Self::encode_claim(&key, entry))

@@ -65,8 +65,8 @@ pub(super) struct Election {
     pub(super) newest_history: History,
     /// Whether this replica has searched for a newer copy as an orphan.
     pub(super) has_searched_copy: bool,
-    /// Whether a recorded position has been beyond this log.
-    pub(super) has_found_loss: bool,
+    /// The highest recorded position that has been beyond this log. A stale answer does not lower it.
+    pub(super) missing_position: Option<Position>,
     /// The other satellites, once a recovery needs their answers.
     pub(super) witnesses: Option<Witnesses>,
     /// When a forced recovery takes effect, unless a replica objects first.
@@ -84,7 +84,7 @@ impl Election {
             votes: None,
             newest_history: History::Unknown,
             has_searched_copy: false,
-            has_found_loss: false,
+            missing_position: None,
             witnesses: None,
             force_at: None,
         })

@@ -250,6 +250,7 @@ impl<M: StateMachine> Replica<M> {
             last_position: self.state.is_some().then_some((last.term, last.index)),
             checkpoint_bytes: self.storage.checkpoint_bytes,
             waiting_for: self.list_awaited_satellites(context),
+            missing_position: self.get_missing_position().map(|it| (it.term, it.index)),
         }
     }
 

@@ -37,10 +37,11 @@ impl<M: StateMachine> Replica<M> {
         let (group, last) = (self.group, self.log.get_last());
         let RoleState::Leaderless(election) = &mut self.role else { return };
         let Some(witnesses) = &mut election.witnesses else { return };
+        let position = election.missing_position.map_or(position, |it| it.max(position));
         witnesses.recorded_position = witnesses.recorded_position.max(Some(position));
         if position <= last {
             election.hasten_campaign(context);
-        } else if std::mem::replace(&mut election.has_found_loss, true) {
+        } else if election.missing_position.replace(position).is_some() {
             // The first answer may be the record of a candidate that has just won.
             tracing::error!(
                 ?group,
@@ -48,6 +49,11 @@ impl<M: StateMachine> Replica<M> {
                  newer replica, or run `zimra recover`"
             );
         }
+    }
+
+    pub(super) fn get_missing_position(&self) -> Option<Position> {
+        let RoleState::Leaderless(election) = &self.role else { return None };
+        election.missing_position
     }
 
     pub(super) fn has_recorded_position(&self, context: &Context<M>) -> bool {

@@ -19,6 +19,7 @@ use zimra_social::{Command, TypedRequest};
 
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
+use super::unfinished_sign_ups::{claim_account, claim_if_unfinished};
 use super::{GetPasswordHash, take_account_token};
 use crate::Service;
 use crate::service::require_output;
@@ -89,7 +90,8 @@ pub(super) async fn create_account(
     // New accounts would hide from the directory that the cell has lost others.
     service.host.record_progress(cell).await?;
     let index = service.propose_command(cell, command.clone()).await?;
-    service.host.record_progress(cell).await?;
+    let claim = claim_account(service, AccountKey { cell, index }, command.password);
+    futures::try_join!(claim, service.host.record_progress(cell))?;
     Ok(index)
 }
 
@@ -190,6 +192,8 @@ pub(super) async fn commit_sign_in(
     CommitSignIn { command, key }: &CommitSignIn,
 ) -> Result<u32, Error> {
     let account = AccountKey { cell, index: command.sign_in.index };
+    // A handle may name this index, although another history of the cell gave it out.
+    claim_if_unfinished(service, account).await?;
     let (location, now) = ((account, ResultKind::Changes), service.host.get_time().wall);
     service.advance_clock(cell);
     // Anybody can send a wrong password, which must not make the owner's writes search the archive.

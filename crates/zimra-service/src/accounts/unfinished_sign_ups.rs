@@ -4,9 +4,10 @@
 //! instead would let a late claim give that handle to a deleted account, for good.
 
 use futures::{StreamExt, stream};
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error};
 use zimra_social::CellState;
-use zimra_social::accounts::FinishSignUp;
+use zimra_social::accounts::{FinishSignUp, PasswordHash};
 
 use crate::Service;
 use crate::steps::STEP_ITEM_COUNT;
@@ -18,7 +19,9 @@ const MAX_SIGN_UP_COUNT: usize = 1024;
 pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
     let indexes = state.unfinished_sign_ups.iter().take(MAX_SIGN_UP_COUNT);
     let sign_ups = Vec::from_iter(indexes.filter_map(|(&index, ())| {
-        Some((AccountKey { cell: state.cell, index }, state.accounts.get(index)?.handle.clone()))
+        let account = state.accounts.get(index)?;
+        let password = **account.password.as_ref()?;
+        Some((AccountKey { cell: state.cell, index }, account.handle.clone(), password))
     }));
     if !sign_ups.is_empty() {
         let cell = state.cell;
@@ -26,15 +29,45 @@ pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
             if service.host.record_progress(cell).await.is_err() {
                 return;
             }
-            let finish = async |(account, handle): (_, Box<str>)| {
-                drop(finish_sign_up(&service, account, &handle).await);
+            let finish = async |(account, handle, password): (_, Box<str>, _)| {
+                drop(finish_sign_up(&service, account, &handle, password).await);
             };
             stream::iter(sign_ups).for_each_concurrent(STEP_ITEM_COUNT, finish).await;
         });
     }
 }
 
-async fn finish_sign_up(service: &Service, account: AccountKey, handle: &str) -> Result<(), Error> {
+/// Claims the id of `account` for its sign-up, which the random salt of its first `password` identifies.
+pub(super) async fn claim_account(
+    service: &Service,
+    account: AccountKey,
+    password: PasswordHash,
+) -> Result<(), Error> {
+    service.host.claim_account(account, u64::from_le_bytes(hash_value(&password.salt))).await
+}
+
+/// Claims the id of `account`, unless its sign-up has finished.
+pub(super) async fn claim_if_unfinished(
+    service: &Service,
+    account: AccountKey,
+) -> Result<(), Error> {
+    let password = {
+        let state = service.host.read_cell(account.cell)?;
+        let is_unfinished = state.unfinished_sign_ups.contains_key(&account.index);
+        let account = state.accounts.get(account.index).filter(|_| is_unfinished);
+        account.and_then(|it| it.password.as_deref().copied())
+    };
+    let Some(password) = password else { return Ok(()) };
+    claim_account(service, account, password).await
+}
+
+async fn finish_sign_up(
+    service: &Service,
+    account: AccountKey,
+    handle: &str,
+    password: PasswordHash,
+) -> Result<(), Error> {
+    claim_account(service, account, password).await?;
     let owns_handle = service.host.claim_handle(handle, account).await? == account;
     let command = FinishSignUp { index: account.index, owns_handle };
     service.propose_in_background(account.cell, command).await

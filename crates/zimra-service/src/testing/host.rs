@@ -191,6 +191,10 @@ impl Host for TestHost {
         ready(Ok(())).boxed_local()
     }
 
+    fn claim_account(&self, _: AccountKey, _: u64) -> Pending<()> {
+        ready(Ok(())).boxed_local()
+    }
+
     fn peek_progress(&self, _: zimra_protocol::GroupId) -> Option<crate::CellProgress> {
         unreachable!("only the node core recovers cells")
     }

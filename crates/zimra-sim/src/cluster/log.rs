@@ -15,6 +15,7 @@ pub(super) struct Submission {
     pub(super) operations: Vec<LogOperation>,
 }
 
+#[derive(Clone)]
 enum Entry {
     Batch(Vec<LogOperation>),
     Restart,
@@ -95,6 +96,12 @@ impl SimulatedLog {
     /// Restores the log as it was when it had `entry_count` entries.
     pub(crate) fn truncate_entries(&mut self, entry_count: usize) {
         self.entries.truncate(entry_count);
+    }
+
+    /// Returns a log with the synced entries.
+    #[cfg(test)]
+    pub(crate) fn copy_disk(&self) -> Self {
+        Self { entries: self.entries.clone(), ..Self::default() }
     }
 
     pub(crate) fn clear(&mut self) {

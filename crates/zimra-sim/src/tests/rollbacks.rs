@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use zimra_config::ClusterConfig;
 use zimra_protocol::admin::CoreRequest;
-use zimra_protocol::api::{AccountRequest, Response};
-use zimra_protocol::{AccountId, GroupId, PostId, SatelliteId, Token, WorkerAddress};
-use zimra_replication::Role;
+use zimra_protocol::api::{AccountRequest, Password, Response};
+use zimra_protocol::{AccountId, ErrorCode, GroupId, PostId, SatelliteId, Token, WorkerAddress};
+use zimra_replication::{GroupStatus, Role};
 
 use super::failover::{run_for, start_cluster_with};
 use super::forced_recovery::{build_post, find_cell, list_replicas};
-use super::requests::{build_sign_up_request, send_request, sign_up};
+use super::requests::{build_sign_up_request, send_request, sign_up, start_request};
 use crate::cluster::{Cluster, Condition};
 
 const DIRECTORY: GroupId = GroupId::Directory(0);
 const LATITUDE: f64 = 6.5;
 const RESTART_DURATION: Duration = Duration::from_millis(100);
+const FAILOVER_DURATION: Duration = Duration::from_secs(3);
 /// Long enough for any election, and for the record of its lease.
 const ELECTION_DURATION: Duration = Duration::from_secs(8);
 
@@ -82,8 +83,11 @@ impl Fixture {
 
     fn try_sign_up_at(&mut self, satellite: SatelliteId) -> bool {
         self.sign_up_count += 1;
-        let request =
-            build_sign_up_request(&format!("user{}", self.sign_up_count), LATITUDE, self.longitude);
+        self.try_sign_up_as(satellite, &format!("user{}", self.sign_up_count))
+    }
+
+    fn try_sign_up_as(&mut self, satellite: SatelliteId, handle: &str) -> bool {
+        let request = build_sign_up_request(handle, LATITUDE, self.longitude);
         let result = send_request(&mut self.cluster, satellite, None, request);
         let Ok(Response::Credentials(credentials)) = result else { return false };
         assert!(self.account_ids.insert(credentials.account_id), "the id names two accounts");
@@ -122,6 +126,54 @@ impl Fixture {
     fn roll_back_disks(&mut self, backup: &[(SatelliteId, usize)]) {
         self.restore_backup(backup, RESTART_DURATION);
         run_for(&mut self.cluster, ELECTION_DURATION);
+    }
+
+    fn get_holder_status(&self) -> GroupStatus {
+        let statuses = self.cluster.list_cores().filter_map(|it| it.1.get_group_status(self.group));
+        statuses.into_iter().find(|status| status.role == Role::Holder).unwrap()
+    }
+
+    fn stop_directory(&mut self, downtime: Duration) {
+        for &id in &self.directory {
+            self.cluster.add_condition(id, Condition::Stopped, downtime);
+        }
+    }
+
+    /// Leaves the cell with the unfinished sign-up of `unfinished`, at the index that `user1` has got
+    /// from older disks meanwhile.
+    fn with_reissued_index() -> Self {
+        const FAILOVER_COUNT: u32 = 12;
+        let mut fixture = Self::new();
+        let old_disks = fixture.back_up_cell();
+        let position = fixture.get_holder_status().last_position;
+        let request = build_sign_up_request("unfinished", LATITUDE, fixture.longitude);
+        let satellite = fixture.select_entry_satellite();
+        let _frames = start_request(&mut fixture.cluster, satellite, None, request);
+        while fixture.get_holder_status().last_position == position {
+            fixture.cluster.handle_next_event();
+        }
+        fixture.stop_directory(FAILOVER_COUNT * FAILOVER_DURATION + ELECTION_DURATION);
+        run_for(&mut fixture.cluster, FAILOVER_DURATION);
+        for _ in 0..FAILOVER_COUNT {
+            let holder = find_cell(&fixture.cluster).0.satellite;
+            fixture.cluster.add_condition(holder, Condition::Stopped, RESTART_DURATION);
+            run_for(&mut fixture.cluster, FAILOVER_DURATION);
+        }
+        let lease_number = fixture.get_holder_status().lease_number;
+        let copy_disk = |&(id, _): &_| (id, fixture.cluster.get_satellite(id).log.copy_disk());
+        let new_disks = Vec::from_iter(old_disks.iter().map(copy_disk));
+
+        fixture.roll_back_disks(&old_disks);
+        run_for(&mut fixture.cluster, ELECTION_DURATION);
+        assert!(fixture.try_sign_up());
+        assert!(fixture.get_holder_status().lease_number < lease_number);
+
+        for (id, log) in new_disks {
+            fixture.cluster.add_condition(id, Condition::Stopped, RESTART_DURATION);
+            fixture.cluster.get_satellite(id).log = log;
+        }
+        run_for(&mut fixture.cluster, ELECTION_DURATION);
+        fixture
     }
 
     fn force_recovery(&mut self) {
@@ -240,4 +292,50 @@ fn voters_that_a_forced_recovery_gave_up_resign_at_their_next_sign_up() {
     run_for(&mut fixture.cluster, ELECTION_DURATION);
     assert_eq!(count_holders(&fixture), 1);
     assert!(fixture.try_sign_up_at(survivor));
+}
+
+#[test]
+fn restarted_cell_serves_its_sessions_while_its_directory_shard_has_no_running_copy() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    fixture.stop_directory(10 * ELECTION_DURATION);
+    fixture.roll_back_disks(&backup);
+    run_for(&mut fixture.cluster, ELECTION_DURATION);
+    assert!(fixture.try_post());
+}
+
+#[test]
+fn unfinished_sign_up_does_not_get_an_id_that_older_disks_gave_out() {
+    let mut fixture = Fixture::with_reissued_index();
+    // The holder finishes sign-ups every 20 s.
+    run_for(&mut fixture.cluster, Duration::from_secs(90));
+    assert!(fixture.try_sign_up_as(fixture.select_entry_satellite(), "unfinished"));
+}
+
+/// Both accounts have the same password here, but the cell has only the hash of the unfinished one.
+#[test]
+fn password_of_an_unfinished_sign_up_does_not_open_the_account_that_got_its_id() {
+    let mut fixture = Fixture::with_reissued_index();
+    let satellite = fixture.select_entry_satellite();
+    let mut results = (0..5).map(|_| {
+        let (handle, password) = ("user1".into(), Password("password".into()));
+        let request = AccountRequest::SignIn { handle, password, source: 0 };
+        send_request(&mut fixture.cluster, satellite, None, request).map(drop)
+    });
+    let result = results.find(|result| !result.is_err_and(ErrorCode::is_retryable));
+    assert_eq!(result, Some(Err(ErrorCode::InvalidCredentials)));
+}
+
+#[test]
+fn cell_that_has_found_its_rollback_reports_it_and_waits_without_the_directory() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.back_up_cell();
+    assert!(fixture.try_post() && fixture.try_sign_up());
+    fixture.roll_back_disks(&backup);
+    let statuses =
+        fixture.cluster.list_cores().filter_map(|it| it.1.get_group_status(fixture.group));
+    assert_eq!(statuses.filter(|it| it.missing_position > it.last_position).count(), 3);
+    fixture.stop_directory(10 * ELECTION_DURATION);
+    run_for(&mut fixture.cluster, 5 * ELECTION_DURATION);
+    assert!(!fixture.try_post());
 }

@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use zimra_config::ClusterConfig;
 
-use crate::harness::{Environment, Server, wait_until};
+use crate::harness::{Environment, Server, copy_directory, wait_until};
 use crate::http::{PASSWORD, User};
 use crate::operator_faults::{UNLIMITED_MS, kill_satellites, list_replica_ids};
 
@@ -93,4 +94,50 @@ fn status_names_the_lost_voters_of_a_cell_after_the_schedule_has_moved_on() {
         !lost.contains(&cell["scheduled_owner"])
     });
     assert_eq!((&cell["state"], &cell["unreachable"]), (&json!("unavailable"), &sort_ids(&lost)));
+}
+
+/// Cells that share a satellite with the directory keep a newer log, but they cannot all share one.
+#[test]
+fn status_says_that_a_cell_is_rolled_back_until_its_recovery() {
+    let environment = &Environment::new();
+    let (server, _, directory_voters) = start_cluster(environment);
+    let sign_up_everywhere = |server: &Server, prefix: &str| {
+        let user = User::sign_up_with_retries(server, prefix).with_token("");
+        for longitude in (-180..180).step_by(45) {
+            let handle = format!("{prefix}{}", longitude + 180);
+            let body = json!({"handle": handle, "password": PASSWORD, "latitude": 0, "longitude": longitude});
+            wait_until("the sign-up succeeds", || {
+                user.send_request("POST", "/v1/accounts", "", body.clone()).0 == 201
+            });
+        }
+    };
+    sign_up_everywhere(&server, "early");
+    server.stop(Signal::TERM);
+    let [satellites, backup] =
+        ["zimra-data/satellites", "backup"].map(|it| environment.get_path(it));
+    copy_directory(&satellites, &backup);
+    let server = environment.start_cluster("");
+    sign_up_everywhere(&server, "lost");
+    let restored = (0..environment.list_pids().len()).map(|id| json!(id));
+    let restored = Vec::from_iter(restored.filter(|id| !directory_voters.contains(id)));
+    kill_satellites(environment, &restored, UNLIMITED_MS);
+    for name in restored.iter().map(Value::to_string) {
+        fs::remove_dir_all(satellites.join(&name)).unwrap();
+        copy_directory(&backup.join(&name), &satellites.join(&name));
+    }
+    kill_satellites(environment, &restored, 1);
+
+    let mut cell = String::new();
+    wait_until("a cell is listed as rolled back", || {
+        let groups = environment.get_status("")["unavailable"].as_array().unwrap().clone();
+        let group = groups.iter().find(|group| group["is_rolled_back"] == true);
+        group.map(|group| cell = group["cell"].as_str().unwrap().into()).is_some()
+    });
+    for arguments in ["status".to_owned(), format!("status --cell {cell}")] {
+        let output = String::from_utf8(environment.run_command(&arguments).stdout).unwrap();
+        assert!(output.contains("rolled back: "), "{output}");
+    }
+    environment.expect_success(&format!("recover --cell {cell} --accept-data-loss"));
+    let status = environment.get_status(&format!("--cell {cell}"));
+    assert_eq!((&status["state"], &status["is_rolled_back"]), (&json!("available"), &json!(false)));
 }
