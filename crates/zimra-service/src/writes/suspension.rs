@@ -48,7 +48,7 @@ pub(super) async fn check_suspension(
             service.search_result(&mut query).await?;
         }
         if let Some(result) = query.get_search_result()
-            && confirm_refusal(service, account, key, build_fence()?).await?
+            && confirm_refusal(service, account, key, build_fence()).await?
         {
             // The field tells this refusal, which is final, from that of a suspension that lasts.
             return result
@@ -70,8 +70,10 @@ async fn confirm_refusal(
     service: &Service,
     account: AccountKey,
     key: &IdempotencyKey,
-    fence: FenceWrite,
+    fence: Result<FenceWrite, Error>,
 ) -> Result<bool, Error> {
+    // Every copy of an invalid write is refused before it reaches its target.
+    let Ok(fence) = fence else { return Ok(true) };
     take_account_token(service, account, AccountLimit::Writes)?;
     let is_running = service.running_writes.contains_write(account, key);
     // A handler that has ended may have left its command in the queue.

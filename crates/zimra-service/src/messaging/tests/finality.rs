@@ -57,6 +57,23 @@ fn refusal_that_no_cell_stores_is_final_only_if_no_state_causes_it() {
 }
 
 #[test]
+fn invalid_write_that_a_suspension_refused_keeps_that_result() {
+    let cluster = create_cluster();
+    let (user, peer, conversation_id) = create_far_pair(&cluster);
+    let requests = [
+        user.build_send(conversation_id, ""),
+        user.build_request(ConversationRequest::SetTitle { conversation_id, title: "New".into() }),
+        user.build_request(PostRequest::SetFollowing { account_id: user.id, is_following: true }),
+        user.build_request(AccountRequest::RevokeSession { session_id: peer.token.session_id }),
+    ];
+    for is_suspended in [true, false] {
+        set_suspended(user, is_suspended);
+        let refusals = requests.each_ref().map(|request| get_refusal(&cluster, request));
+        assert_eq!(refusals, [(ErrorCode::Suspended, !is_suspended); 4]);
+    }
+}
+
+#[test]
 fn refusal_of_a_suspended_account_is_final_only_after_its_target_is_fenced() {
     let cluster = create_cluster();
     let (_, user, conversation_id) = create_far_pair(&cluster);
