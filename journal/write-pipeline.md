@@ -35,3 +35,15 @@ That reaction reused the command of a send, so it would count as unread. Excludi
 
 **A send** builds the same record, once, and hashes and allocates nothing more; that is by reading. The future of a request grew from 872 bytes to 992,
 because an `async fn` keeps its arguments beside the locals that they move to. Returning the send's future directly brought it to 936.
+
+**Three omissions still compiled.** None is a compile error yet, but none can pass a first test.
+
+| Omission | Now | Why not the compiler |
+|---|---|---|
+| A command is missing from the list of those whose success is stored | Storing is the default; the list names the three that do not | Nothing is left to declare |
+| A write's arm calls a plain handler | `admit_read` refuses a write with `internal` | Reads and writes share each module's request enum |
+| A command ignores its fingerprint | `propose_write` has a debug assertion | Recording it in `RecordedWrite` needs a second stored variant beside the commands that replay keeps |
+
+**Against 0.5.0's binary**, 1,365 requests (50 kinds of write, repeated across a kill, an upgrade and a suspension) showed one unintended difference:
+the repeat of an invalid write that a suspension had refused got its validation error. It now gets the suspension's refusal, as does a send
+with an invalid text, which got 400 in 0.5.0.

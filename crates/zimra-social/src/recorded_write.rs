@@ -106,14 +106,7 @@ fn apply_once(
             .dispatch_command(command, effects)
             .inspect(|_| state.streams.push_success(query));
     }
-    let keeps_success = matches!(
-        command,
-        Command::Messaging(
-            messaging::Command::OpenDirect(_)
-                | messaging::Command::EraseMessage(_)
-                | messaging::Command::MarkRead(_)
-        )
-    );
+    let keeps_success = query.get_kind() == ResultKind::Refusals && !omits_success(&command);
     let outcome = (state.dispatch_command(command, effects))
         .map_err(|error| state.streams.push_error(&query, error))?;
     if query.get_kind() == ResultKind::Changes {
@@ -122,6 +115,17 @@ fn apply_once(
         state.streams.push_success(query);
     }
     Ok(outcome)
+}
+
+/// Returns whether a fence needs no stored success of `command`: a group and a deleted account prove
+/// their own, and `RequireMessage` only precedes a write. Replay fixes this list for existing commands.
+fn omits_success(command: &Command) -> bool {
+    use messaging::Command::{CreateGroup, RequireMessage};
+    matches!(
+        command,
+        Command::Messaging(CreateGroup(_) | RequireMessage(_))
+            | Command::Accounts(accounts::Command::DeleteAccount(_))
+    )
 }
 
 #[cfg(test)]

@@ -3,12 +3,13 @@
 use std::cell::Ref;
 
 use zimra_protocol::api::{AccountRequest, Operation, Request};
-use zimra_protocol::{CellId, Error, ErrorCode, SessionId, SessionKey, Token};
+use zimra_protocol::{CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token};
 use zimra_social::CellState;
 use zimra_social::accounts::{AccountLimit, TokenHash};
 
 use super::take_account_token;
 use crate::Service;
+use crate::writes::Caller;
 
 pub(crate) fn find_home_cell(
     service: &Service,
@@ -72,17 +73,27 @@ pub(crate) fn authenticate_request<'a>(
     Ok((session, state))
 }
 
-/// Authenticates `request`, and counts a write against its account's rate limit.
-pub(crate) fn admit_request(service: &Service, request: &Request) -> Result<SessionKey, Error> {
-    let (session, _) = authenticate_request(service, request)?;
-    if let Some(key) = &request.idempotency_key {
-        key.validate()?;
+/// Authenticates the read `request`. It refuses a write, which would bypass its stored results.
+pub(crate) fn admit_read(service: &Service, request: &Request) -> Result<SessionKey, Error> {
+    if request.operation.is_write() {
+        return Err(Error::new(ErrorCode::Internal, "a write must run through `execute_write`"));
     }
+    check_request(service, request)
+}
+
+/// Authenticates the write of `caller`, and counts it against its account's rate limit.
+pub(crate) fn admit_write(Caller { service, request, .. }: Caller<'_>) -> Result<(), Error> {
+    let session = check_request(service, request)?;
     // A stolen token must not be able to prevent its own revocation by exhausting the limit.
-    let is_revocation =
-        matches!(request.operation, Operation::Account(AccountRequest::RevokeSession { .. }));
-    if request.operation.is_write() && !is_revocation {
-        take_account_token(service, session.account, AccountLimit::Writes)?;
+    if matches!(request.operation, Operation::Account(AccountRequest::RevokeSession { .. })) {
+        return Ok(());
     }
+    take_account_token(service, session.account, AccountLimit::Writes)
+}
+
+/// Checks the token and the idempotency key of `request`.
+fn check_request(service: &Service, request: &Request) -> Result<SessionKey, Error> {
+    let (session, _) = authenticate_request(service, request)?;
+    request.idempotency_key.as_ref().map(IdempotencyKey::validate).transpose()?;
     Ok(session)
 }

@@ -24,7 +24,7 @@ use zimra_social::define_requests;
 
 pub(crate) use account_limits::{load_buckets, take_account_token};
 pub(crate) use authentication::{
-    admit_request, authenticate_request, check_session, decrypt_session, find_home_cell,
+    admit_read, admit_write, authenticate_request, check_session, decrypt_session, find_home_cell,
     require_token,
 };
 use deletion::AccountDeletion;
@@ -105,7 +105,7 @@ pub(crate) async fn handle_request(
     operation: &AccountRequest,
     terminal: u64,
 ) -> Result<Response, Error> {
-    let admit_session = || admit_request(service, request);
+    let admit_session = || admit_read(service, request);
     let key = request.idempotency_key.as_ref();
     key.filter(|_| request.token.is_none()).map(IdempotencyKey::validate).transpose()?;
     match operation {

@@ -250,7 +250,7 @@ impl<'a> WriteOperation<'a> for SessionRevocation {
                 .get_session(session.number)
                 .is_some();
         if !is_open {
-            // `admit_request` exempts revocations, but one without effect stores a result too.
+            // `admit_write` exempts revocations, but one without effect stores a result too.
             take_account_token(service, account, AccountLimit::Writes)?;
         }
         service.propose_write(&id, build_revocation(session)).await.map(|_| Response::Done)

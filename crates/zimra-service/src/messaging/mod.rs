@@ -53,7 +53,7 @@ pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidde
 pub use stream_credit::StreamCredit;
 
 use crate::Service;
-use crate::accounts::admit_request;
+use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::{Caller, execute_write};
 use conversations::{ConversationCreation, GetReadState, ReadPositionUpdate};
@@ -110,7 +110,7 @@ pub(crate) async fn handle_request(
     request: &Request,
     operation: &ConversationRequest,
 ) -> Result<Response, Error> {
-    let admit_reader = || admit_request(service, request).map(|session| session.account);
+    let admit_reader = || admit_read(service, request).map(|session| session.account);
     let open = |id| Membership::from_id(service, admit_reader()?, id);
     // The other requests are boxed, so that they do not enlarge the future of a send.
     match *operation {

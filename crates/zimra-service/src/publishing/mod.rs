@@ -50,7 +50,7 @@ use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
 use crate::Service;
-use crate::accounts::admit_request;
+use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::execute_write;
 
@@ -101,7 +101,7 @@ pub(crate) async fn handle_request(
     request: &Request,
     operation: &PostRequest,
 ) -> Result<Response, Error> {
-    let admit_reader = || admit_request(service, request).map(|session| session.account);
+    let admit_reader = || admit_read(service, request).map(|session| session.account);
     let decrypt_post = |post_id| posts::decrypt_post(service, post_id);
     match *operation {
         PostRequest::GetFeed { position, limit } => {

@@ -131,6 +131,13 @@ impl WriteId {
         Some(ResultQuery::from_hash((self.get_owner(), self.kind), self.sender, key, *hash, now))
     }
 
+    /// Returns whether the write is in [`KeyScope::Account`], and its account does not know its key.
+    pub(super) fn lacks_account_fingerprint(&self, service: &Service) -> bool {
+        let state = service.host.peek_cell(self.sender.cell);
+        matches!(self.fingerprint, Some((KeyScope::Account, _)))
+            && state.is_some_and(|state| self.is_repeat(&state) == Ok(false))
+    }
+
     /// Returns whether its scope in `state` has the write, or an error if that has only its key.
     pub(crate) fn is_repeat(&self, state: &CellState) -> Result<bool, Error> {
         let Some((scope, write)) = self.fingerprint else { return Ok(false) };

@@ -4,6 +4,8 @@ mod identity;
 mod results;
 mod running_writes;
 mod suspension;
+#[cfg(test)]
+mod tests;
 
 use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{AccountKey, Error, IdempotencyKey, SessionKey};
@@ -11,7 +13,7 @@ use zimra_protocol::{AccountKey, Error, IdempotencyKey, SessionKey};
 pub(crate) use identity::{FenceWrite, KeyScope, NewRecord, WriteId, fence_write};
 pub(crate) use running_writes::RunningWrites;
 
-use crate::accounts::{admit_request, decrypt_session, require_token};
+use crate::accounts::{admit_write, decrypt_session, require_token};
 use crate::{Service, archive};
 
 /// The sender of a write, on the holder of its home cell.
@@ -70,7 +72,7 @@ pub(crate) async fn execute_write<'a, W: WriteOperation<'a>>(
     }
     let _running_write =
         caller.key.map(|key| service.running_writes.begin_write(caller.account, key));
-    admit_request(service, request)?;
+    admit_write(caller)?;
     // The block ends before the await, which keeps the future of a send small.
     let result = {
         let (write, identity) = W::prepare_write(caller, input).map_err(Error::into_final)?;

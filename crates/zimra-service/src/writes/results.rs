@@ -16,7 +16,13 @@ impl Service {
         command: impl Into<Command>,
     ) -> Result<Outcome, Error> {
         self.check_target_capacity(id)?;
-        self.propose_with_query(id.get_owner().cell, id.to_query(self), command).await
+        let outcome =
+            self.propose_with_query(id.get_owner().cell, id.to_query(self), command).await?;
+        debug_assert!(
+            matches!(outcome, Outcome::Repeated) || !id.lacks_account_fingerprint(self),
+            "a command in `KeyScope::Account` must pass its fingerprint to `record_write`"
+        );
+        Ok(outcome)
     }
 
     /// Checks the partition of the target. That of the sender was checked when the request arrived.
