@@ -1,6 +1,6 @@
 //! The events that wait for a stream's reader, bounded in bytes by the credit of its satellite.
 //!
-//! The bound is a *window*: what the reader takes in [`WINDOW_DURATION`]. So a fast reader never waits
+//! The bound is a *window*: what the reader takes in a part of [`PERIOD_DURATION`]. So a fast reader never waits
 //! for a round trip, and an event waits for little of a slow reader's time behind earlier ones.
 
 use std::mem;
@@ -19,8 +19,10 @@ pub(crate) const MIN_WINDOW_BYTES: usize = 64 * 1024;
 pub(crate) const MAX_WINDOW_BYTES: usize = 2 * 1024 * 1024;
 /// What the windows of all of a client's streams have beyond their minimum.
 pub(crate) const MAX_EXTRA_BYTES: usize = 64 * MAX_WINDOW_BYTES;
-/// It exceeds the round trip of a ground link, and of a satellite's fetch of the next batch.
-const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// The reader's rate is measured over this time, because sockets make it read in bursts.
+const PERIOD_DURATION: Duration = Duration::from_millis(500);
+/// A window lasts for the period divided by this, which exceeds the round trip of a ground link.
+const WINDOWS_PER_PERIOD: usize = 4;
 /// Less than any window, so a reader that has taken all events leaves its satellite some credit.
 const PROGRESS_BYTES: usize = MIN_WINDOW_BYTES / 2;
 
@@ -37,7 +39,7 @@ pub struct BatchSender {
     items: UnboundedSender<Item>,
     /// Includes what the reader has taken, but not yet reported.
     buffered_bytes: usize,
-    /// What the reader took in the previous period of [`WINDOW_DURATION`], and in the current one.
+    /// What the reader took in the previous period of [`PERIOD_DURATION`], and in the current one.
     read_bytes: [usize; 2],
     period_start: MonotonicTime,
 }
@@ -58,7 +60,9 @@ impl BatchSender {
     /// Returns the unused part of the window, which grows to at most `max_bytes`.
     pub(crate) fn count_free_bytes(&self, max_bytes: usize) -> usize {
         let [previous_bytes, current_bytes] = self.read_bytes;
-        let window_bytes = previous_bytes.max(current_bytes).min(max_bytes).max(MIN_WINDOW_BYTES);
+        let window_bytes = (previous_bytes.max(current_bytes) / WINDOWS_PER_PERIOD)
+            .min(max_bytes)
+            .max(MIN_WINDOW_BYTES);
         window_bytes.saturating_sub(self.buffered_bytes)
     }
 
@@ -70,8 +74,8 @@ impl BatchSender {
     /// Handles a result of [`BatchReceiver::take_progress`].
     pub(crate) fn record_progress(&mut self, size_bytes: usize, now: MonotonicTime) {
         let period_duration = now - self.period_start;
-        if period_duration >= WINDOW_DURATION {
-            let share = WINDOW_DURATION.div_duration_f64(period_duration);
+        if period_duration >= PERIOD_DURATION {
+            let share = PERIOD_DURATION.div_duration_f64(period_duration);
             self.read_bytes = [(self.read_bytes[1] as f64 * share) as usize, 0];
             self.period_start = now;
         }
@@ -115,10 +119,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn window_is_what_the_reader_takes_in_half_a_second() {
+    fn window_is_what_the_reader_takes_in_125_ms() {
         let (mut sender, _receiver) = create_buffer();
         let mut now = MonotonicTime(0);
-        for (interval_ms, expected_kib) in [(1, 2048), (50, 320), (125, 128), (5000, 64)] {
+        for (interval_ms, expected_kib) in [(1, 2048), (10, 400), (50, 80), (5000, 64)] {
             for _ in 0..1000 {
                 now = now + Duration::from_millis(interval_ms);
                 sender.buffered_bytes += PROGRESS_BYTES;

@@ -122,8 +122,8 @@ fn window_grows_for_a_fast_reader_and_is_divided_among_the_streams_of_an_account
         let network = harness.get_network();
         (network.event_count, network.max_batch_length) = (u64::MAX, Some(150));
         let mut window_bytes = 0;
-        for _ in 0..10 {
-            harness.run_for(100);
+        for _ in 0..60 {
+            harness.run_for(50);
             let previous_count = readers[0].event_count;
             let event_count = readers[0].read_events(&mut harness).unwrap() - previous_count;
             window_bytes = event_count as usize * size_of::<Event>();
@@ -139,7 +139,7 @@ fn windows_of_many_accounts_have_a_common_bound() {
     let mut harness = Harness::start(0);
     harness.get_network().has_many_accounts = true;
     let mut readers = Vec::from_iter((0..80).map(|key| Reader::open(&mut harness, key)));
-    for size_bytes in [MAX_WINDOW_BYTES, MIN_WINDOW_BYTES] {
+    for size_bytes in [4 * MAX_WINDOW_BYTES, MIN_WINDOW_BYTES] {
         harness.get_network().event_count += (size_bytes / size_of::<Event>()) as u64;
         harness.run_for(20);
         readers.iter_mut().for_each(|reader| _ = reader.read_events(&mut harness).unwrap());
