@@ -131,14 +131,19 @@ pub(super) fn count_under_replicated(service: &Service) -> u64 {
 }
 
 pub(super) fn count_stalled(service: &Service) -> u64 {
-    let now = service.host.get_time().wall;
+    count_reported_partitions(service, |it| find_stalled_version(service, it).is_some())
+}
+
+/// Returns the version of the sealed batch of `partition`, if that has outlasted its first attempts.
+pub(super) fn find_stalled_version(service: &Service, partition: &Partition) -> Option<u64> {
+    let (batch, now) = (partition.sealed_batch.as_deref()?, service.host.get_time().wall);
     let new_versions = service.archive.archiver.new_versions.borrow();
     // After a clock was ahead, versions are too, so only a failed or inherited batch shows a stall.
-    let is_stalled = |batch: &Manifest| match batch.get_seal_time() {
+    let is_stalled = match batch.get_seal_time() {
         time if time > now + STALL_AGE => !new_versions.contains(&batch.version),
         time => time + STALL_AGE < now,
     };
-    count_reported_partitions(service, |it| it.sealed_batch.as_deref().is_some_and(is_stalled))
+    is_stalled.then_some(batch.version)
 }
 
 fn count_reported_partitions(service: &Service, is_counted: impl Fn(&Partition) -> bool) -> u64 {

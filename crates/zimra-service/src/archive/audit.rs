@@ -13,8 +13,8 @@ use zimra_social::CellState;
 use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit};
 
 use super::PartitionId;
-use super::archiver::{compute_period, get_inspection_interval};
-use super::calls::{AuditPartition, BACKGROUND_OPTIONS, call_holder};
+use super::archiver::{compute_period, find_stalled_version, get_inspection_interval};
+use super::calls::{AuditPartition, BACKGROUND_OPTIONS, call_holder, probe_copy};
 use super::healing::Probe;
 use super::lost_erasures::repeat_lost_erasures;
 use super::lost_records::start_loss_check;
@@ -84,10 +84,21 @@ async fn check_holders(
     let version = probe.partition.version;
     let call = AuditPartition { partition: id, placement, version, verified_version };
     let audit_copy = |member| call_holder(service, id, member, call.clone(), BACKGROUND_OPTIONS);
-    let mut replies = join_all(placement.list_members().map(audit_copy)).await;
+    // A holder whose disk refuses writes has `version` for as long as it stalls the next batch.
+    let stalled_version = find_stalled_version(service, &probe.partition);
+    let has_stalled_batch = async |holder| match stalled_version {
+        Some(it) => probe_copy(service, id, holder, it).await.is_ok_and(|copy| copy.has_version),
+        None => true,
+    };
+    let (mut replies, has_batch) = futures::join!(
+        join_all(placement.list_members().map(audit_copy)),
+        join_all(placement.holders.map(&has_stalled_batch)),
+    );
     probe.is_candidate_current = replies.drain(placement.holders.len()..).any(|it| it.is_ok());
-    probe.is_holder_current = std::array::from_fn(|index| replies[index].is_ok());
-    if replies.iter().all(Result::is_err) {
+    probe.is_holder_current =
+        std::array::from_fn(|index| replies[index].is_ok() && has_batch[index]);
+    probe.is_readable = replies.iter().any(Result::is_ok);
+    if !probe.is_readable {
         start_loss_check(service, id);
     }
     probe.heal_partition(service).await.and(erasure_result)?;

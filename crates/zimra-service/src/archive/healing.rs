@@ -28,8 +28,10 @@ pub(super) struct Probe {
     /// The time on the cell's clock.
     time: Timestamp,
     search_scope: SearchScope,
-    /// Whether each holder has confirmed the partition's version.
+    /// Whether each holder has confirmed the partition's version, and has stored a stalled batch.
     pub(super) is_holder_current: [bool; 3],
+    /// Whether any holder has confirmed the partition's version.
+    pub(super) is_readable: bool,
     pub(super) is_candidate_current: bool,
 }
 
@@ -44,6 +46,7 @@ impl Probe {
             time: service.get_cell_time(&state),
             search_scope: if is_recovered { SearchScope::All } else { SearchScope::Preferred },
             is_holder_current: [false; 3],
+            is_readable: false,
             is_candidate_current: false,
         })
     }
@@ -81,19 +84,24 @@ impl Probe {
     /// Selects a candidate if one is needed, or records the progress of the present one. Returns
     /// whether it is to replace its holder without a copy.
     async fn advance_candidate(&mut self, service: &Service) -> bool {
-        let is_unavailable = self.partition.version > 0 && !self.is_holder_current.contains(&true);
+        let is_unavailable = self.partition.version > 0 && !self.is_readable;
         if is_unavailable && let Some(source) = self.find_source(service).await {
-            if self.membership.candidate.is_none_or(|it| it.satellite != source.0) {
+            let Some(candidate) = self.membership.candidate.filter(|it| it.satellite == source.0)
+            else {
                 self.set_candidate(Some(source));
-            }
-            return false;
+                return false;
+            };
+            // If all holders are retired, none would ever copy from it.
+            return self.is_replacing_retired_holder(service, candidate);
         }
         let previous = self.membership.candidate;
         if let Some(candidate) = previous {
             let copy = probe_copy(service, self.id, candidate.satellite, u64::MAX).await;
-            let holder = self.membership.holders[usize::from(candidate.holder_index)];
             // Nobody can supply a copy, and `zimra recover` needs holders that answer.
-            if is_unavailable && copy.is_ok() && service.host.get_slots().is_retired(holder) {
+            if is_unavailable
+                && copy.is_ok()
+                && self.is_replacing_retired_holder(service, candidate)
+            {
                 return true;
             }
             let stored_version = copy.map_or(0, |copy| copy.stored_version);
@@ -118,6 +126,11 @@ impl Probe {
             stored_version: 0,
             progress_time: self.time,
         });
+    }
+
+    fn is_replacing_retired_holder(&self, service: &Service, candidate: Candidate) -> bool {
+        let holder = self.membership.holders[usize::from(candidate.holder_index)];
+        service.host.get_slots().is_retired(holder)
     }
 
     fn has_timed_out(&self, service: &Service, satellite: SatelliteId, start: Timestamp) -> bool {

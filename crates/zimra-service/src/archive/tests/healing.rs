@@ -144,6 +144,27 @@ fn two_lost_holders_are_replaced_while_a_batch_is_stalled() {
 }
 
 #[test]
+fn holders_that_refuse_every_write_are_replaced_while_they_stall_a_batch() {
+    for (texts, first_index) in [(&[][..], 1), (&["first"], 1), (&["first"], 0)] {
+        let cluster = create_cluster();
+        let chat = Chat::new(&cluster);
+        chat.start_monitors();
+        if !texts.is_empty() {
+            chat.archive_texts(texts);
+        }
+        let stores = chat.holders[first_index..].iter().map(|&it| cluster.get_archive_store(it));
+        stores.clone().for_each(|store| store.inject_sync_failures(u32::MAX));
+        chat.send_request(&chat.build_send("stalled")).unwrap();
+        cluster.advance_time(2 * HEALING_TIME);
+        assert_eq!(chat.get_partition().tail_bytes, 0);
+        stores.for_each(|store| store.inject_sync_failures(0));
+        cluster.advance_time(DROP_TIME);
+        chat.assert_healed(1);
+        assert_eq!(chat.read_history().unwrap(), [texts, &["stalled"]].concat().join(" "));
+    }
+}
+
+#[test]
 fn holder_is_replaced_although_the_version_changes_during_every_probe() {
     let cluster = TestCluster::with_config(|config| config.archive_tail_age_s = 0);
     let chat = Chat::new(&cluster);
@@ -448,6 +469,25 @@ fn recover_replaces_the_records_of_three_retired_holders() {
     chat.archive_texts(&["new"]);
     chat.assert_healed(1);
     assert_eq!(chat.read_history().unwrap(), "- new");
+}
+
+#[test]
+fn recover_keeps_the_records_of_a_former_holder_after_all_three_are_retired() {
+    let cluster = create_cluster();
+    let chat = start_chat(&cluster, &["first"]);
+    chat.cut_off(&chat.holders[..1]);
+    cluster.advance_time(HEALING_TIME);
+    chat.archive_texts(&["lost"]);
+    let lost_holders = chat.get_holders();
+    chat.destroy_satellites(&lost_holders);
+    lost_holders.into_iter().for_each(|holder| cluster.retire_satellite(holder));
+    chat.restart_satellites(&chat.holders[..1]);
+    cluster.advance_time(Duration::from_secs(30));
+    let service = cluster.get_holder(chat.user.key.cell);
+    cluster.block_on(service.recover_archive(chat.user.key.cell)).unwrap();
+    cluster.advance_time(HEALING_TIME + DROP_TIME);
+    chat.assert_healed(1);
+    assert_eq!(chat.read_history().unwrap(), "first -");
 }
 
 #[test]
