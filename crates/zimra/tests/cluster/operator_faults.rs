@@ -28,10 +28,17 @@ fn kill_satellite(environment: &Environment, id: impl Display, duration_ms: u32)
     environment.expect_success(&format!("fault kill --satellite {id} --duration-ms {duration_ms}"));
 }
 
+/// Returns the process ids of those of `ids` that run.
+fn pause_satellites(environment: &Environment, ids: &[Value]) -> Vec<u64> {
+    let satellites = list_satellites(environment).into_iter().filter(|it| ids.contains(&it["id"]));
+    let pids = Vec::from_iter(satellites.filter_map(|it| it["pid"].as_u64()));
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    pids
+}
+
 pub(crate) fn kill_satellites(environment: &Environment, ids: &[Value], duration_ms: u32) {
     // A paused holder stages no replacement for the replicas that are killed before it.
-    let satellites = list_satellites(environment).into_iter().filter(|it| ids.contains(&it["id"]));
-    satellites.filter_map(|it| it["pid"].as_u64()).for_each(|pid| send_signal(pid, Signal::STOP));
+    pause_satellites(environment, ids);
     ids.iter().for_each(|id| kill_satellite(environment, id, duration_ms));
 }
 
@@ -45,7 +52,10 @@ const RECOVER_SHARD: &str = "recover --directory-shard 0 --accept-data-loss";
 /// The duration of a fault that lasts until the test ends it.
 pub(crate) const UNLIMITED_MS: u32 = 600_000;
 
-/// A cluster whose only directory shard has one voter left, which missed the creation of a cell.
+/// Its cell shares no voter with directory shard 0, so the shard's faults move none of its replicas.
+const SYDNEY: &str = "-33.9,151.2";
+
+/// A cluster whose only directory shard has one voter left, whose disk predates the creation of a cell.
 struct LaggingDirectory {
     _server: Server,
     /// The terminal in that cell.
@@ -64,15 +74,24 @@ impl LaggingDirectory {
         let _server = environment.start_cluster("--time-scale 0.001");
         environment.expect_success("status --wait-healthy");
         let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
-        let [lost @ .., survivor] = config.build_schedule().unwrap().get_directory_satellites(0);
-        kill_satellite(&environment, survivor, UNLIMITED_MS);
-        let terminal = environment.start_terminal(DHAKA);
+        let voters @ [lost @ .., survivor] =
+            config.build_schedule().unwrap().get_directory_satellites(0);
+        let voter_ids = voters.map(|voter| json!(voter));
+        let [disk, copy] = [&format!("zimra-data/satellites/{survivor}"), "copy"]
+            .map(|it| environment.get_path(it));
+        // The voters stop together, because the others would replace one that is down for 10 s.
+        let pids = pause_satellites(&environment, &voter_ids);
+        copy_directory(&disk, &copy);
+        pids.into_iter().for_each(|pid| send_signal(pid, Signal::CONT));
+        let terminal = environment.start_terminal(SYDNEY);
         User::sign_up_with_retries(&terminal, "ada");
-        lost.iter().for_each(|id| kill_satellite(&environment, id, UNLIMITED_MS));
+        kill_satellites(&environment, &voter_ids, UNLIMITED_MS);
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(copy, disk).unwrap();
         kill_satellite(&environment, survivor, 1);
         let mut cell = Value::Null;
         wait_until("the survivor runs, and the cell has a holder", || {
-            cell = environment.get_status(&format!("--at {DHAKA}"));
+            cell = environment.get_status(&format!("--at {SYDNEY}"));
             cell["owner"].is_object() && environment.get_status("")["unreachable"] == json!(lost)
         });
         let cell_replicas = list_replica_ids(&cell);
