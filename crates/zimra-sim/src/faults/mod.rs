@@ -12,7 +12,8 @@ mod turnover;
 use std::time::Duration;
 
 use strum::VariantArray;
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{GroupId, SatelliteId};
+use zimra_replication::Role;
 
 pub(crate) use self::archive_outages::{ArchiveOutage, replace_archive_holders};
 pub use self::kinds::FaultKind;
@@ -21,6 +22,7 @@ pub use self::steps::Step;
 use self::steps::{Participants, StepDetector};
 pub(crate) use self::turnover::replace_satellites;
 use crate::checks::{check_archive_copies, check_redundancy, list_archived_partitions};
+use crate::cluster::Cluster;
 use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
 
@@ -174,7 +176,8 @@ fn resolve_target(
         Target::Voter => voters,
         Target::Directory => {
             let shard = random.draw_number(0..parameters.config.directory_shard_count);
-            schedule.get_directory_satellites(shard)
+            let voters = list_directory_voters(&simulation.cluster.borrow(), shard);
+            return random.try_choose_item(&voters);
         }
         Target::Archive => {
             let shard = random.draw_number(0..parameters.config.archive_shard_count);
@@ -184,6 +187,15 @@ fn resolve_target(
         }
     };
     random.try_choose_item(&candidates)
+}
+
+/// Returns the voters of `shard` by its most recent holder, or its first candidates if it has none.
+fn list_directory_voters(cluster: &Cluster, shard: u16) -> Vec<SatelliteId> {
+    let statuses = cluster
+        .list_cores()
+        .filter_map(|(_, core)| core.get_group_status(GroupId::Directory(shard)));
+    let holder = statuses.filter(|it| it.role == Role::Holder).max_by_key(|it| it.commit_index);
+    holder.map_or_else(|| cluster.schedule.get_directory_satellites(shard).into(), |it| it.voters)
 }
 
 fn is_permitted(simulation: &Simulation, kind: FaultKind, satellite: SatelliteId) -> bool {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use zimra_protocol::{GroupId, SatelliteId};
 use zimra_replication::Role;
 
+use super::list_directory_voters;
 use crate::cluster::{Cluster, Condition};
 use crate::simulation::Simulation;
 
@@ -51,12 +52,12 @@ pub(crate) async fn damage_retired_voters(simulation: &Simulation) {
     simulation.sleep_for(REPAIR_DURATION).await;
 }
 
-/// Returns an active cell with its three voters. At most one of them has a directory shard, whose
-/// voters cannot be replaced and so would have overlapping faults.
+/// Returns an active cell with its three voters. At most one of them has a directory shard, which
+/// replaces a voter only after 10 s and so would have overlapping faults.
 fn find_cell(cluster: &Cluster) -> Option<(GroupId, Vec<SatelliteId>)> {
     let has_directory = |satellite: &&SatelliteId| {
         (0..cluster.config.directory_shard_count)
-            .any(|shard| cluster.schedule.get_directory_satellites(shard).contains(satellite))
+            .any(|shard| list_directory_voters(cluster, shard).contains(satellite))
     };
     cluster.list_cores().find_map(|(_, core)| {
         core.list_groups().into_iter().find_map(|group| {
