@@ -228,6 +228,8 @@ pub struct ArchiveHolders {
     pub shard: u16,
     /// The satellites whose copies count.
     pub holders: [SatelliteId; 3],
+    /// For each of `holders`, whether the cell's batches and probes show that it may lack a batch.
+    pub may_be_outdated: [bool; 3],
 }
 
 /// A lease event, and when it happened.

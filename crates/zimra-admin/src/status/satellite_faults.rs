@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use zimra_orbit::Schedule;
 use zimra_protocol::SatelliteId;
+use zimra_protocol::admin::ArchiveHolders;
 
 use super::{Reports, SatelliteStatus};
 
@@ -111,14 +112,22 @@ pub(super) fn list_faults(satellites: &[SatelliteStatus]) -> Vec<SatelliteFault>
     faults.collect()
 }
 
-/// Lists each shard with each set of holders that a cell names, by its most recent replica.
-fn list_used_holders(reports: &Reports) -> BTreeSet<(u16, [SatelliteId; 3])> {
+/// Lists each shard with each set of holders that a cell names, by its most recent replica. A value
+/// has the holders that may lack a batch of any of those partitions.
+fn list_used_holders(
+    reports: &Reports,
+) -> BTreeMap<(u16, [SatelliteId; 3]), BTreeSet<SatelliteId>> {
     let mut replicas = Vec::from_iter(reports.values().flatten().flat_map(|it| &it.replicas));
     replicas.retain(|replica| !replica.archive_holders.is_empty());
     replicas.sort_by_key(|replica| (replica.is_serving, replica.last_position));
     let by_group =
         BTreeMap::from_iter(replicas.into_iter().map(|it| (it.group, &it.archive_holders)));
-    by_group.into_values().flatten().map(|it| (it.shard, it.holders)).collect()
+    let mut used_holders = BTreeMap::<_, BTreeSet<_>>::new();
+    for &ArchiveHolders { shard, holders, may_be_outdated } in by_group.into_values().flatten() {
+        let outdated = holders.into_iter().zip(may_be_outdated).filter(|it| it.1).map(|it| it.0);
+        used_holders.entry((shard, holders)).or_default().extend(outdated);
+    }
+    used_holders
 }
 
 /// Describes every archive shard. One without a batch has its first holders, unless one of those is
@@ -130,7 +139,7 @@ pub(super) fn list_archive_shards(
 ) -> Vec<ArchiveShardStatus> {
     let get_satellite = |id: SatelliteId| &satellites[usize::from(id.0)];
     let used_holders = list_used_holders(reports);
-    let used_shards = BTreeSet::from_iter(used_holders.iter().map(|it| it.0));
+    let used_shards = BTreeSet::from_iter(used_holders.keys().map(|it| it.0));
     let first_holders = (0..schedule.get_archive_shard_count())
         .filter(|shard| !used_shards.contains(shard))
         .map(|shard| (shard, schedule.get_archive_satellites(shard)))
@@ -141,12 +150,15 @@ pub(super) fn list_archive_shards(
             let Ok(report) = &reports[&holder] else { return false };
             holders.iter().all(|it| *it == holder || report.compared_archive_peers.contains(it))
         };
+        // A comparison of stores covers only the batches before it.
+        let outdated = used_holders.get(&(archive_shard, holders));
         let mut unconfirmed = holders.to_vec();
         unconfirmed.retain(|&it| {
-            !get_satellite(it).has_current_archive() || has_batches && !has_compared(it)
+            !get_satellite(it).has_current_archive()
+                || outdated.is_some_and(|outdated| outdated.contains(&it) || !has_compared(it))
         });
         ArchiveShardStatus { archive_shard, holders, unconfirmed, has_batches }
     };
-    let rows = BTreeSet::from_iter(used_holders.into_iter().chain(first_holders));
+    let rows = BTreeSet::from_iter(used_holders.keys().copied().chain(first_holders));
     rows.into_iter().map(describe_shard).collect()
 }

@@ -8,6 +8,7 @@ use zimra_protocol::{CellId, Error, SatelliteId, WorkerAddress};
 use zimra_social::CellState;
 use zimra_social::streams::Membership;
 
+use super::candidates::list_wider_satellites;
 use crate::Service;
 
 /// The two finest H3 digits of a cell id. The 49 cells that differ only in them are a region.
@@ -97,10 +98,17 @@ impl Service {
     pub fn list_archive_holders(&self, cell: CellId) -> Vec<ArchiveHolders> {
         let Some(state) = self.host.peek_cell(cell) else { return Vec::new() };
         let partitions = state.streams.list_partitions().filter(|it| it.1.get_last_version() > 0);
-        Vec::from_iter(partitions.map(|(number, _)| {
+        Vec::from_iter(partitions.map(|(number, partition)| {
             let id = PartitionId { cell, number };
             let shard = id.select_shard(self.cluster.archive_shard_count);
-            ArchiveHolders { shard, holders: id.get_membership(self, &state).holders }
+            let membership = id.get_membership(self, &state);
+            let has_outage = membership.outage_starts.map(|start| start.is_some());
+            // Only the probe that follows a batch records which holder has missed it.
+            let is_probe_due = partition.is_under_replicated
+                && !has_outage.contains(&true)
+                && list_wider_satellites(self, id, &membership).is_empty();
+            let may_be_outdated = has_outage.map(|has_outage| has_outage || is_probe_due);
+            ArchiveHolders { shard, holders: membership.holders, may_be_outdated }
         }))
     }
 }

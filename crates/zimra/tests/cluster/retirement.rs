@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use zimra_config::ClusterConfig;
 
 use crate::harness::{Environment, Server, copy_directory, is_running, send_signal, wait_until};
 use crate::http::{Conversation, User, resume_cluster};
@@ -101,6 +102,31 @@ fn retirement_is_refused_while_the_satellite_may_have_the_only_copy_and_then_end
     conversation.send_message_with_retries(&user);
     conversation.check_history(&user);
     wait_until_healthy(&environment, json!([lost]));
+}
+
+/// The outdated holder has not restarted, so it still reports its store as compared with the others.
+#[test]
+fn archive_holder_is_not_retired_while_another_one_lacks_a_batch() {
+    let environment = Environment::new();
+    environment.extend_profile("archive_shard_count = 1");
+    environment.extend_profile("archive_tail_age_s = 8");
+    let server = environment.start_cluster("--time-scale 0.001");
+    let [user, member] = ["ada", "rafi"].map(|handle| User::sign_up(&server, handle));
+    let mut conversation = Conversation::create(&user, &member);
+    environment.expect_success("status --wait-healthy");
+    let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
+    let [outdated, current, _] = config.build_schedule().unwrap().get_archive_satellites(0);
+    environment
+        .expect_success(&format!("fault cutoff --satellite {outdated} --duration-ms 600000"));
+    wait_until("two holders have stored a batch", || {
+        conversation.send_message_with_retries(&user);
+        environment.get_status("")["metrics"]["archive_batches_total"].as_u64() > Some(0)
+    });
+    let command = format!("retire --satellite {current} --timeout 3");
+    environment.expect_error(&command, "the only copy of a write of archive shard 0");
+    environment.expect_success(&format!("retire --satellite {outdated}"));
+    wait_until_healthy(&environment, json!([outdated]));
+    conversation.check_history(&user);
 }
 
 #[test]
