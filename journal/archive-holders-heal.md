@@ -45,6 +45,11 @@ same search before it writes tombstones. Adopting the newest list that a holder 
 - **A busy partition's version changes during every probe.** The candidate is also promoted directly after a batch that it has acknowledged.
 - **One replacement at a time got stuck.** With three hosts and a quarter of 32 slots vacant, the test that destroys every satellite left two copies on one host: the only live
   satellites of the third host were in a plane that was taken. The cell now finds the best reachable triple, and takes one step towards it.
+- **Two holders that refused writes were never replaced.** Both confirmed the last trimmed version, since they kept the next batch from being trimmed. A probe now also asks for a stalled batch.
+  Asking for every sealed batch would record an outage whenever a probe overtakes one.
+- **A source never became a holder if all three were retired.** It waited for holders to copy from it, and `zimra recover` waited for holders that answer. It now takes a retired holder's index at once.
+- **`zimra retire` counted a holder that had missed batches.** The status knew only the comparison at that holder's start. The gauge that `zimra drain` uses does not say which holder is outdated,
+  and would forbid retiring the dead one. Cells now report their recorded outages, or all three holders until the probe after a missed batch has ended.
 
 ## Cost
 
