@@ -1,5 +1,6 @@
 //! Plans a scenario's faults from the seed and the schedule, and injects them on time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -84,7 +85,7 @@ pub(crate) fn plan_faults(
         let mut random = create_rng(scenario.seed, ("faults", number));
         for time in list_times(source, measurement, &mut random) {
             let cell = select_cell(source, population, &mut random)?;
-            candidates.push(plan_fault(source, cell, time, schedule, &mut random));
+            candidates.push(plan_fault(source, cell, time, population, schedule, &mut random));
         }
     }
     candidates.retain(|fault| measurement.contains(&fault.start));
@@ -129,20 +130,41 @@ fn select_cell(
     if let Some(location) = source.location {
         return Ok(location.to_cell());
     }
-    let get_weight = |cell: &Cell| {
-        u64::from(source.region.is_none() || source.region == cell.region)
-            * u64::from(cell.session_count)
-    };
-    let cell = population.cells.choose_weighted(random, get_weight).ok();
+    let cell = population.cells.choose_weighted(random, |cell| count_sessions(source, cell)).ok();
     Ok(cell
         .with_context(|| format!("no cell of the fault `{}` has sessions", source.fault.name))?
         .id)
+}
+
+/// Returns the sessions of `cell`, or 0 if it is outside the region of `source`.
+fn count_sessions(source: &FaultSource, cell: &Cell) -> u64 {
+    u64::from(source.region.is_none() || source.region == cell.region)
+        * u64::from(cell.session_count)
+}
+
+/// Returns the owner with the highest sum of session time during a fault that begins at `start`.
+fn find_busiest_owner(
+    source: &FaultSource,
+    start: Timestamp,
+    population: &Population,
+    schedule: &Schedule,
+) -> Option<SatelliteId> {
+    let (end, mut loads) = (start + source.duration_s.to_duration(), BTreeMap::new());
+    for cell in &population.cells {
+        for tenure in schedule.list_tenures(cell.id, start).take_while(|it| it.start < end) {
+            let duration = tenure.end.min(end) - tenure.start.max(start);
+            *loads.entry(tenure.owner).or_insert(0) +=
+                duration.as_micros() * u128::from(count_sessions(source, cell));
+        }
+    }
+    loads.into_iter().max_by_key(|(_, load)| *load).map(|(owner, _)| owner)
 }
 
 fn plan_fault(
     source: &FaultSource,
     cell: CellId,
     time: Timestamp,
+    population: &Population,
     schedule: &Schedule,
     random: &mut SmallRng,
 ) -> PlannedFault {
@@ -150,6 +172,9 @@ fn plan_fault(
     let satellite_count = schedule.get_constellation().get_satellite_count() as u16;
     let satellite = match source.target {
         FaultTarget::Owner => tenure.owner,
+        FaultTarget::BusiestOwner => {
+            find_busiest_owner(source, time, population, schedule).unwrap_or(tenure.owner)
+        }
         FaultTarget::Successor => schedule.get_tenure(cell, tenure.end).owner,
         FaultTarget::ArchiveHolder => {
             let shard = select_first_archive_shard(cell, schedule.get_archive_shard_count());
@@ -232,6 +257,24 @@ mod tests {
         for (fault, tenure) in faults.iter().zip(tenures) {
             assert_eq!(fault.satellite, tenure.owner);
             assert!((10..=50).contains(&(tenure.end - fault.start).as_millis()));
+        }
+    }
+
+    /// The region's cells are divided between two owners for most of each tenure.
+    #[test]
+    fn starved_owner_has_most_sessions_whenever_the_measurement_starts() {
+        let scenario = Scenario::load("../../scenarios/starved_owner.toml".as_ref(), &[]).unwrap();
+        let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
+        let population = Population::new(&scenario, &schedule).unwrap();
+        for start_s in 45..130 {
+            let start = schedule.get_epoch() + Duration::from_secs(start_s);
+            let measurement = start..start + scenario.duration_s.to_duration();
+            let fault = &plan_faults(&scenario, &measurement, &population, &schedule).unwrap()[0];
+            let midpoint = fault.start + (fault.end - fault.start) / 2;
+            let cells = (population.cells.iter())
+                .filter(|cell| schedule.get_tenure(cell.id, midpoint).owner == fault.satellite);
+            let session_count: u64 = cells.map(|it| count_sessions(&scenario.faults[0], it)).sum();
+            assert!(session_count > 15_000, "{session_count} sessions at {start_s} s");
         }
     }
 }

@@ -38,6 +38,8 @@ pub(crate) enum FaultTarget {
     Owner,
     /// The owner after that.
     Successor,
+    /// The satellite that owns the most sessions of the region, or of all cells, during the fault.
+    BusiestOwner,
     /// One of the three satellites that store the cell's archived records.
     ArchiveHolder,
     /// Any satellite, most of which are idle.
