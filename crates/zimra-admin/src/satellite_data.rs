@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -19,6 +19,7 @@ use crate::slots::fetch_first_table;
 use crate::{Cluster, Launcher};
 
 const RECORD_FILE_NAME: &str = "fixed-keys.json";
+const PRELOAD_MARKER_FILE_NAME: &str = "incomplete-preload";
 const CHECKSUM_KEY: &str = "checksum";
 const ID_KEY_HASH_KEY: &str = "id_key_hash";
 const RESTORE_GENERATION_KEY: &str = "restore_generation";
@@ -142,11 +143,41 @@ impl Cluster {
         result.with_context(|| format!("cannot lock {}", path.display()))
     }
 
-    /// Waits until no process holds the result of [`Self::lock_satellite_data`].
+    /// Runs `write_data`, which creates and syncs the satellites' directories. Unless it succeeds,
+    /// no satellite starts from them. The caller must hold [`Self::lock_satellite_data`].
+    pub fn preload_satellite_data(&self, write_data: impl FnOnce() -> Result<()>) -> Result<()> {
+        let directory = self.directory.get_satellites_directory();
+        zimra_storage::create_directory_with_mode(&directory, 0o777)?;
+        let path = self.get_preload_marker_path();
+        write_atomically(&path, b"")?;
+        write_data()?;
+        fs::remove_file(&path)
+            .and_then(|()| File::open(&directory)?.sync_all())
+            .with_context(|| format!("cannot remove {}", path.display()))
+    }
+
+    /// Waits until no process holds the result of [`Self::lock_satellite_data`], and fails if that
+    /// process left incomplete data.
     pub fn wait_for_satellite_data(&self) -> Result<()> {
         let path = self.directory.get_satellites_directory();
-        let result = File::open(&path).and_then(|file| file.lock_shared());
-        result.with_context(|| format!("cannot lock {}", path.display()))
+        let result = File::open(&path).and_then(|file| file.lock_shared().map(|()| file));
+        let _lock = result.with_context(|| format!("cannot lock {}", path.display()))?;
+        self.check_preload_finished()
+    }
+
+    /// Fails if a call of [`Self::preload_satellite_data`] has not succeeded.
+    pub fn check_preload_finished(&self) -> Result<()> {
+        ensure!(
+            !self.get_preload_marker_path().exists(),
+            "{} is incomplete, because `zimra-bench preload` has not finished: if it has ended, \
+             delete that directory and repeat the preload",
+            self.directory.get_satellites_directory().display()
+        );
+        Ok(())
+    }
+
+    fn get_preload_marker_path(&self) -> PathBuf {
+        self.directory.get_satellites_directory().join(PRELOAD_MARKER_FILE_NAME)
     }
 
     /// Before the first start of the host with index `host`, when no record can reveal a wrong value,

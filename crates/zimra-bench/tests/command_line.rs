@@ -197,7 +197,8 @@ fn run_joins_hosts_that_were_preloaded_separately() {
         (copy, host)
     };
     let copies = Vec::from_iter(cluster.config.hosts.iter().enumerate().map(preload_host));
-    let _launchers = Vec::from_iter(copies.iter().map(|(copy, host)| start_host(copy, *host)));
+    let start_hosts = || Vec::from_iter(copies.iter().map(|(copy, host)| start_host(copy, *host)));
+    let launchers = start_hosts();
 
     let arguments =
         &format!("run {scenario} --join operator --set read_back_preload=true --report report");
@@ -208,6 +209,59 @@ fn run_joins_hosts_that_were_preloaded_separately() {
     assert!(metrics["read_back.preload.total"].as_f64() > Some(5000.0));
     assert_eq!(metrics["read_back.preload.missing"].as_f64(), Some(0.0));
     assert_command(directory, arguments, 1, "needs an unused cluster");
+    drop(launchers);
+    let _launchers = start_hosts();
+    assert_command(directory, arguments, 1, "needs an unused cluster");
+}
+
+#[test]
+fn run_reports_different_start_times_of_hosts_that_start_after_it() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, base_port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let hosts = Vec::from_iter((1..=3).map(|number| format!("127.0.0.{number}")));
+    let config = ClusterConfig { base_port, hosts, ..ClusterConfig::load_dev() };
+    let cluster = Cluster::create(&directory.join("operator"), config).unwrap();
+    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
+    command.args(["run", "tests/smoke.toml", "--join"]).arg(directory.join("operator"));
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("waiting for the cluster")));
+
+    let first_time = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let _launchers = Vec::from_iter(cluster.config.hosts.iter().enumerate().map(|(host, name)| {
+        let (copy, time) =
+            (cluster.copy_to(&directory.join(name)).unwrap(), first_time + host as u64);
+        let arguments =
+            format!("preload smoke.toml --data-dir {name} --host {name} --start-time {time}");
+        assert_command(directory, &arguments, 0, "preloading");
+        start_host(&copy, host)
+    }));
+    assert!(lines.any(|line| line.contains("preloaded with different --start-time")));
+    assert_eq!(child.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn failed_preload_leaves_data_from_which_no_satellite_starts() {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, base_port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let config = ClusterConfig { base_port, ..ClusterConfig::load_dev() };
+    let cluster = Cluster::create(&directory.join("host"), config).unwrap();
+    // SIGXFSZ ends the process when a file passes 4 KiB.
+    let script = r#"ulimit -c 0; ulimit -f 8; exec "$0" preload tests/smoke.toml --data-dir "$1""#;
+    let executable = Path::new(env!("CARGO_BIN_EXE_zimra-bench"));
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).arg(executable).arg(directory.join("host"));
+    assert!(!command.output().unwrap().status.success());
+
+    let expected_text = "`zimra-bench preload` has not finished";
+    let launcher_result = Launcher::start(&cluster, 0, &executable.with_file_name("zimra"));
+    for result in [launcher_result.map(drop), cluster.wait_for_satellite_data()] {
+        assert!(result.unwrap_err().to_string().contains(expected_text));
+    }
+    assert_command(directory, "preload smoke.toml --data-dir host", 1, expected_text);
+    fs::remove_dir_all(cluster.directory.get_satellites_directory()).unwrap();
+    assert_command(directory, "preload smoke.toml --data-dir host", 0, "preloading");
+    start_host(&cluster, 0);
 }
 
 /// The parts join through a directory without a launcher, so a satellite must relay the kill.

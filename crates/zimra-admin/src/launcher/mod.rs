@@ -51,6 +51,7 @@ impl Launcher {
     pub fn start(cluster: &Cluster, host: usize, executable: &Path) -> Result<Self> {
         preflight::check_executable(executable)?;
         let socket = ControlSocket::bind(cluster, host)?;
+        cluster.check_preload_finished()?;
         cluster.check_satellite_data(host)?;
         raise_descriptor_limit(cluster)?;
         preflight::check_ports(cluster, host)?;

@@ -80,6 +80,7 @@ impl Disks {
         holders: impl Iterator<Item = SatelliteId>,
         add_data: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<()> {
+        cluster.check_preload_finished()?;
         let satellites = cluster.list_host_satellites(host);
         for path in satellites.iter().map(|id| cluster.directory.get_satellite_directory(*id)) {
             ensure!(
@@ -89,6 +90,16 @@ impl Disks {
             );
         }
         zimra_admin::raise_descriptor_limit(cluster)?;
+        cluster
+            .preload_satellite_data(|| Self::run_writers(cluster, &satellites, holders, add_data))
+    }
+
+    fn run_writers(
+        cluster: &Cluster,
+        satellites: &[SatelliteId],
+        holders: impl Iterator<Item = SatelliteId>,
+        add_data: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
         let (queue, receiver) = mpsc::sync_channel(QUEUE_LENGTH);
         let disks = satellites.iter().map(|id| (*id, Disk::default())).collect();
         let disks = Self { cluster: cluster.clone(), disks, queue, failure: OnceLock::new() };

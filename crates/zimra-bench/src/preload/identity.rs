@@ -7,17 +7,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use zimra_admin::AdminClient;
+use zimra_client::Client;
 use zimra_protocol::admin::{AdminRequest, AdminResponse, ReplicaFilter};
 use zimra_protocol::hash::hash_value;
-use zimra_protocol::{GroupId, Timestamp};
+use zimra_protocol::{ErrorCode, GroupId, Timestamp};
 
-use crate::population::Population;
+use crate::population::{Population, get_centre};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_SATELLITES: usize = 256;
+const RUN_HANDLE: &str = "zimra_bench_run";
 
 pub(super) fn compute_attempt(population: &Population, time: Timestamp) -> u32 {
     u32::from(population.compute_hash()) << u16::BITS
@@ -58,4 +60,23 @@ pub(crate) async fn check_joined_cluster(
         "--join needs an unused cluster, but this one has received {request_count} requests"
     );
     Ok(())
+}
+
+/// Signs up [`RUN_HANDLE`], and fails if an earlier run has. Unlike the request counters, that
+/// account survives a restart.
+pub(crate) async fn claim_joined_cluster(
+    admin: &AdminClient,
+    population: &Population,
+) -> Result<()> {
+    let cluster = zimra_client::Cluster::open(admin.get_cluster().directory.get_root())?;
+    let cell = population.cells.first().context("the population has no cell")?;
+    let client = Client::new(&cluster, get_centre(cell.id))?;
+    // A sign-up with the earlier run's password could be answered as its retry.
+    let password = format!("{:032x}", rand::random::<u128>());
+    match client.sign_up(RUN_HANDLE, &password).await {
+        Err(error) if error.code == ErrorCode::HandleTaken => {
+            bail!("--join needs an unused cluster, but an earlier run has signed up `{RUN_HANDLE}`")
+        }
+        result => result.map(drop).with_context(|| format!("cannot sign up `{RUN_HANDLE}`")),
+    }
 }

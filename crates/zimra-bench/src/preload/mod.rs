@@ -26,7 +26,7 @@ use zimra_protocol::CellId;
 pub(crate) use self::batches::BatchBuilder;
 pub(crate) use self::command::{Arguments, preload_in_child, serve_parent};
 pub(crate) use self::history::write_history;
-pub(crate) use self::identity::check_joined_cluster;
+pub(crate) use self::identity::{check_joined_cluster, claim_joined_cluster};
 pub(crate) use self::online::{ImportClient, import_population};
 use crate::parts::Part;
 use crate::population::{AccountBlock, Population};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use futures::FutureExt;
 use rayon::prelude::*;
 use zimra_admin::{AdminClient, Cluster, Launcher};
@@ -19,6 +19,7 @@ use crate::{clock, generator, preload, progress, turnover};
 const SATELLITE_NICE_INCREMENT: i32 = 10;
 /// The time that generators get to start.
 const GENERATOR_START_DELAY: Duration = Duration::from_secs(1);
+const JOIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What part 0 observed of the cluster. It is empty on the other parts.
 #[derive(Default)]
@@ -78,8 +79,11 @@ async fn prepare_joined_cluster(
     let mut is_empty = false;
     if parts.own.index == 0 {
         // Hosts with different data never become healthy, but only a healthy cluster shows all cells.
-        preload::check_joined_cluster(admin, population).await?;
-        is_empty = wait_until_healthy(admin, "waiting for the cluster").await?.cell_count == 0;
+        let status = tokio::select! {
+            status = wait_until_healthy(admin, "waiting for the cluster") => status?,
+            error = wait_for_mismatch(admin, population) => return Err(error),
+        };
+        is_empty = status.cell_count == 0;
         preload::check_joined_cluster(admin, population).await?;
     }
     if parts.broadcast_value(is_empty).await? {
@@ -89,7 +93,20 @@ async fn prepare_joined_cluster(
             wait_until_healthy(admin, "waiting for replication").await?;
         }
     }
+    if parts.own.index == 0 {
+        preload::claim_joined_cluster(admin, population).await?;
+    }
     Ok(())
+}
+
+/// Repeats the check of a joined cluster until it fails, because hosts may start after the run.
+async fn wait_for_mismatch(admin: &AdminClient, population: &Population) -> Error {
+    loop {
+        if let Err(error) = preload::check_joined_cluster(admin, population).await {
+            return error;
+        }
+        tokio::time::sleep(JOIN_CHECK_INTERVAL).await;
+    }
 }
 
 /// Counts the groups that do not return to a holder and three voters after the last of `faults`.
