@@ -191,7 +191,8 @@ impl Cluster {
                 age: Duration::ZERO,
             };
             let event = Event::ClientInput(link.address, Box::new(input));
-            self.queue.schedule_event(self.queue.now + 2 * link.delay, event);
+            // The client answers it after the frames before it, which leave at `sent_at`.
+            self.queue.schedule_event(sent_at + 2 * link.delay, event);
         } else {
             let event = Event::ServerFrame { from, connection, frame: Box::new(frame) };
             self.queue.schedule_event(link.draw_arrival(sent_at, true, &self.random), event);
