@@ -103,3 +103,29 @@ fn lost_account_id_names_nobody_after_a_recovery_from_a_crashed_holder() {
 fn lost_id_names_no_post_that_a_crash_kept_from_the_other_voters() {
     assert!(read_after_recovery(&[Condition::Stopped])[1].is_err(), "the id names another post");
 }
+
+/// The holder has not stored its commit index yet, so the post may get a new id.
+#[test]
+fn recovery_from_a_holder_that_crashed_at_the_acknowledgement_keeps_the_post() {
+    let config = ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
+    let cluster = &mut start_cluster_with(config);
+    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
+    run_for(cluster, Duration::from_secs(2));
+    let (address, group) = find_cell(cluster);
+    let survivor = address.satellite;
+    send_request(cluster, survivor, token, build_post("acknowledged")).unwrap();
+    for satellite in list_replicas(cluster, group) {
+        let duration = if satellite == survivor { Duration::from_secs(1) } else { LOSS_DURATION };
+        cluster.add_condition(satellite, Condition::Stopped, duration);
+    }
+    run_for(cluster, Duration::from_secs(10));
+    let request = CoreRequest::ForceRecovery { group, previous_lease_number: 0 };
+    let _reply = cluster.send_admin_request(address, request);
+    run_for(cluster, Duration::from_secs(10));
+    let page = PageQuery { cursor: None, limit: 10 };
+    let request = PostRequest::ListPosts { account_id: None, page };
+    let posts = send_request(cluster, survivor, token, request);
+    let Ok(Response::Posts(page)) = posts else { panic!("expected posts, got {posts:?}") };
+    let texts = Vec::from_iter(page.items.iter().map(|post| post.decode().unwrap().text));
+    assert_eq!(texts, ["acknowledged"]);
+}

@@ -109,6 +109,8 @@ fn slow_reader_pauses_stream_and_misses_nothing() {
     assert_eq!(harness.get_network().resumed_count, 1);
     let event_count = reader.read_events(&mut harness).unwrap();
     assert!(event_count <= (MIN_WINDOW_BYTES / size_of::<Event>()) as u64);
+    harness.run_for(100);
+    assert_eq!(reader.read_events(&mut harness), Ok(1000));
     publish_events(&mut harness, 20, std::slice::from_mut(&mut reader));
     assert_eq!(reader.read_events(&mut harness), Ok(1020));
 }
