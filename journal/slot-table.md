@@ -38,6 +38,21 @@ For the same reason `retire` demands two other copies: the retirement is the one
 - **Deleting, not renaming,** the retired disk: no procedure can use it again, and it would keep deleted text for ever.
 - **Pull on a differing digest**, not a push of each change: lost frames need no further mechanism, and equal tables cost nine bytes a handshake and no timer.
 
+## Voters that gossip did not reach
+
+Seed 877 of `--turnover` (1 of 1,300) left a cell without a holder for the whole 120 s. Two voters had restarted, both had missed the retirement of the third, and they exchanged frames
+only with each other. The assumption that every satellite has some connection to an informed one was wrong for an idle cell.
+
+| Option | Why not, or why |
+|---|---|
+| The command repeats until all have answered | A satellite may be down for longer than the operator waits. |
+| Every satellite contacts a random one periodically | It adds handshakes and timers to an idle fleet. |
+| A stalled election asks the arbiters | All 16 can have missed the change too, and their answers count as those of witnesses. |
+| **A stalled election probes one random satellite every 2 s** | Chosen. A majority has the change, so each probe finds it with a probability of at least a half. |
+
+Idle connections close after about 90 s, so a stalled worker keeps about 45 open. `restarted_voters_that_both_missed_the_retirement_of_the_third_elect_a_holder` fails without the probes.
+Seed 877 passes with them, also if they begin only 60 s into its wait.
+
 ## Results
 
 Debug builds on a shared 32-core machine.
@@ -45,8 +60,9 @@ Debug builds on a shared 32-core machine.
 | Run | Result |
 |---|---|
 | `turnover.toml` | All 32 satellites were destroyed within about a minute, with 7 or 8 slots vacant. P1-P5 were kept with no error, the longest write took 0.9 s, and no preloaded record was missing. |
+| `turnover.toml`, seed 2, while 1,584 other processes started on the machine | Failed, with 922 errors and 2 late feed entries. The same seed passed without that load; the cause was not established further. |
 | `--turnover` before shards and partitions healed | 23 of 24 seeds failed. |
-| `--turnover` since | 400 of 400 seeds passed, with 28,240 other faults. |
+| `--turnover` since | 400 of 400 seeds passed, with 28,240 other faults. One of 1,300 failed: seed 877, described above. |
 | `retire` and `admit` on 1,584 idle satellites | 3 s and 2 s |
 
 The simulator's first condition for the next destruction was the end-state check of the archive, and 13 of 400 seeds failed it with a *fourth* copy. A former holder drops its copy after

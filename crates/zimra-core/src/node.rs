@@ -16,7 +16,7 @@ use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{
     Error, GroupId, Histogram, LEASES_PER_RECOVERY, LogOperation, LogRecord, MemoryPart,
-    MonotonicTime, Now, SatelliteId, WorkerAddress,
+    MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
 };
 use zimra_replication::{Engine, GroupStatus};
 use zimra_service::{Service, SharedState};
@@ -481,6 +481,12 @@ impl NodeCore {
                         calls.borrow_mut().handle_relay_route(&*self.sender, from);
                     }
                 }
+                PeerMessage::SlotProbe(sender) => self.worker.send_message(
+                    sender,
+                    Priority::Control,
+                    &PeerMessage::SlotProbeReply,
+                ),
+                PeerMessage::SlotProbeReply => {}
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
                 PeerMessage::SlowLink => {
                     self.groups.slow_link_expiry.set(Some(now + SLOW_LINK_DURATION));

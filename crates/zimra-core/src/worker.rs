@@ -25,6 +25,7 @@ use crate::jobs::Jobs;
 use crate::metrics::Counters;
 use crate::rpc::outgoing::Outgoing;
 use crate::rpc::relay_routes::HostPaths;
+use crate::rpc::slot_probes::SlotProbes;
 use crate::rpc::wire::PeerMessage;
 use crate::timers::Timers;
 
@@ -40,6 +41,7 @@ pub(crate) struct Worker {
     pub(crate) jobs: RefCell<Jobs>,
     pub(crate) outgoing: RefCell<Outgoing>,
     pub(crate) host_paths: HostPaths,
+    pub(crate) slot_probes: SlotProbes,
     /// The deadline of the request that the running task serves.
     task_deadline: Cell<MonotonicTime>,
     /// The permit of the client request that the running task serves.
@@ -84,6 +86,7 @@ impl Worker {
             jobs: RefCell::default(),
             outgoing: RefCell::default(),
             host_paths: RefCell::default(),
+            slot_probes: SlotProbes::default(),
             task_deadline: Cell::new(MonotonicTime::NEVER),
             task_permit: Cell::default(),
             task_ticket: Cell::default(),

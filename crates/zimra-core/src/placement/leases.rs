@@ -142,7 +142,8 @@ impl Leases {
             | Event::ReplicaInstalled { group, .. } => self.track_replica(group),
             Event::SuspicionChanged { .. } => self.placer.invalidate_plans(),
             Event::ElectionStalled { satellite } => {
-                RelayRoutes(&self.worker).relay_replication(satellite)
+                RelayRoutes(&self.worker).relay_replication(satellite);
+                self.worker.slot_probes.send_probe(&self.worker);
             }
             Event::RecordedPositionRequired { group } => {
                 self.progress.start_position_read(&self.service, group)

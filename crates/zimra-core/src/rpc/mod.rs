@@ -7,5 +7,6 @@ pub(crate) mod failovers;
 pub(crate) mod handlers;
 pub(crate) mod outgoing;
 pub(crate) mod relay_routes;
+pub(crate) mod slot_probes;
 pub(crate) mod unreachable_targets;
 pub(crate) mod wire;

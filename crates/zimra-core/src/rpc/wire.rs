@@ -54,6 +54,10 @@ pub(crate) enum PeerMessage<'a> {
     /// Asks for a [`Self::Pong`] to the given worker, with that worker's time.
     Ping(WorkerAddress, MonotonicTime),
     Pong(MonotonicTime),
+    /// Asks for a [`Self::SlotProbeReply`] to the given worker. Both only cause traffic, with which
+    /// the transport compares the slot tables.
+    SlotProbe(WorkerAddress),
+    SlotProbeReply,
 }
 
 /// A comparison of a satellite's bursts with those of `reference`.

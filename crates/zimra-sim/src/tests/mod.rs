@@ -14,6 +14,7 @@ mod headings;
 mod host_partitions;
 mod large_groups;
 mod large_hosts;
+mod missed_slot_changes;
 mod requests;
 mod restarts;
 mod rollbacks;
