@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_config::ClusterConfig;
 use zimra_protocol::admin::CoreRequest;
 use zimra_protocol::api::{AccountRequest, PageQuery, PostRequest, Response};
-use zimra_protocol::{ErrorCode, GroupId, SatelliteId, WorkerAddress};
+use zimra_protocol::{ErrorCode, GroupId, SatelliteId, Token, WorkerAddress};
 use zimra_replication::Role;
 
 use super::failover::{run_for, start_cluster_with};
@@ -40,13 +40,19 @@ pub(super) fn build_post(text: &str) -> PostRequest {
     PostRequest::CreatePost { text: text.into(), reply_to: None }
 }
 
+/// Returns a cluster with one cell, and the token of its only account.
+fn start_cell() -> (Cluster, Option<Token>) {
+    let config = ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
+    let mut cluster = start_cluster_with(config);
+    let token = sign_up(&mut cluster, "lagos", 6.5, 3.4).token;
+    run_for(&mut cluster, Duration::from_secs(2));
+    (cluster, Some(token))
+}
+
 /// Returns what the ids of a lost account and a lost post give after the recovery, and the
 /// author's posts. `conditions` begin 100 ms after the cut-off holder has received another sign-up and post.
 fn read_after_recovery(conditions: &[Condition]) -> [Result<Response, ErrorCode>; 3] {
-    let config = ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
-    let cluster = &mut start_cluster_with(config);
-    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
-    run_for(cluster, Duration::from_secs(2));
+    let (ref mut cluster, token) = start_cell();
     let (address, group) = find_cell(cluster);
     let survivor = address.satellite;
     let get_last = |it: &Cluster| it.find_core(address)?.get_group_status(group)?.last_position;
@@ -107,10 +113,7 @@ fn lost_id_names_no_post_that_a_crash_kept_from_the_other_voters() {
 /// The holder has not stored its commit index yet, so the post may get a new id.
 #[test]
 fn recovery_from_a_holder_that_crashed_at_the_acknowledgement_keeps_the_post() {
-    let config = ClusterConfig { time_scale: 0.01, worker_count: 1, ..ClusterConfig::load_dev() };
-    let cluster = &mut start_cluster_with(config);
-    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
-    run_for(cluster, Duration::from_secs(2));
+    let (ref mut cluster, token) = start_cell();
     let (address, group) = find_cell(cluster);
     let survivor = address.satellite;
     send_request(cluster, survivor, token, build_post("acknowledged")).unwrap();
