@@ -47,8 +47,8 @@ pub(crate) struct Groups {
     pub(crate) failovers: RefCell<Failovers>,
     pub(crate) is_draining: Cell<bool>,
     pub(crate) is_disk_full: Cell<bool>,
-    /// When the last report that this satellite's link is too slow expires.
-    pub(crate) slow_link_expiry: Cell<Option<MonotonicTime>>,
+    /// Until this time, a slow link or a shortage of CPU time keeps leases, replicas and clients away.
+    pub(crate) impairment_expiry: Cell<Option<MonotonicTime>>,
     /// Notified when the holder, readability or membership of any local replica changes.
     pub(crate) replica_changed: Event,
     unconfirmed_reads: RefCell<UnconfirmedReads<oneshot::Sender<bool>>>,
@@ -71,7 +71,7 @@ impl Groups {
             failovers: RefCell::default(),
             is_draining: Cell::new(false),
             is_disk_full: Cell::new(false),
-            slow_link_expiry: Cell::default(),
+            impairment_expiry: Cell::default(),
             replica_changed: Event::new(),
             unconfirmed_reads: RefCell::default(),
             network_delay: Cell::default(),
@@ -135,7 +135,9 @@ impl Groups {
     }
 
     pub(crate) fn is_accepting_replicas(&self) -> bool {
-        !self.is_draining.get() && !self.is_disk_full.get() && self.slow_link_expiry.get().is_none()
+        !self.is_draining.get()
+            && !self.is_disk_full.get()
+            && self.impairment_expiry.get().is_none()
     }
 
     /// Resolves `target`, ignoring every lease below `minimum_lease_number`.

@@ -57,6 +57,8 @@ define_counters! {
     elections,
     /// Handoffs that had not happened one second after their scheduled time.
     late_handoffs,
+    /// Times that a worker gave up its leases for a slow link or a shortage of CPU time.
+    impairments,
     /// Frames from other workers that could not be decoded.
     malformed_frames,
 }

@@ -28,12 +28,13 @@ use crate::host::WorkerHost;
 use crate::ingress::admission::MAX_STANDING_DELAY;
 use crate::ingress::clients::{Clients, RequestContext};
 use crate::ingress::scheduler::Scheduler;
-use crate::ingress::slowdown::Slowdown;
+use crate::ingress::slowdown::{CpuPressure, Slowdown};
 use crate::io::{Input, Job, Outputs};
 use crate::placement::creation::Creation;
 use crate::placement::leases::Leases;
 use crate::placement::link_probes::{LinkProbes, SLOW_LINK_DURATION};
 use crate::placement::planner::Placer;
+use crate::placement::starvation::Starvation;
 use crate::proposals::Round;
 use crate::rpc::callee::Callee;
 use crate::rpc::caller::CallSender;
@@ -78,6 +79,9 @@ pub struct NodeCore {
     service: Service,
     tasks: LocalPool,
     inputs: Vec<Input>,
+    /// The sample that the next turn records.
+    cpu_pressure: Option<CpuPressure>,
+    starvation: Starvation,
     /// When the next turn is due without input.
     timeout: Option<MonotonicTime>,
 }
@@ -183,6 +187,8 @@ impl NodeCore {
             service,
             tasks,
             inputs: Vec::new(),
+            cpu_pressure: None,
+            starvation: Starvation::default(),
             timeout: Some(now.monotonic),
         })
     }
@@ -211,6 +217,11 @@ impl NodeCore {
         self.groups.engine.borrow_mut().set_queue_delay(slowdown.estimate_queue_delay());
     }
 
+    /// Reports the pressure on the thread that runs this core.
+    pub fn set_cpu_pressure(&mut self, pressure: CpuPressure) {
+        self.cpu_pressure = Some(pressure);
+    }
+
     /// Runs one turn: handles the queued input and the expired timers.
     ///
     /// `now` must be read after the input was received. A read lease that is valid at `now` then
@@ -224,13 +235,10 @@ impl NodeCore {
         if network_delay > MAX_STANDING_DELAY {
             self.leases.link_probes.report_congestion();
         }
-        if self.groups.slow_link_expiry.get().is_some_and(|expiry| expiry <= now.monotonic) {
-            self.groups.slow_link_expiry.set(None);
-            self.update_replica_acceptance();
-        }
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
+        self.update_impairment(now.monotonic);
         // The service learns of every applied command before a request reads the state.
         self.handle_engine_results(outputs);
         self.clients.dispatch_work();
@@ -340,7 +348,8 @@ impl NodeCore {
         let engine = self.groups.engine.borrow();
         let timeouts = [
             engine.poll_timeout(),
-            self.groups.slow_link_expiry.get(),
+            self.groups.impairment_expiry.get(),
+            self.starvation.get_probe_time(now),
             self.groups.proposals.borrow().get_round_deadline(now, &engine),
             self.scheduler.admission.borrow().poll_timeout(),
             self.sender.calls.borrow().poll_timeout(),
@@ -488,11 +497,7 @@ impl NodeCore {
                 ),
                 PeerMessage::SlotProbeReply => {}
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
-                PeerMessage::SlowLink => {
-                    self.groups.slow_link_expiry.set(Some(now + SLOW_LINK_DURATION));
-                    self.update_replica_acceptance();
-                    self.clients.announce_slow_link();
-                }
+                PeerMessage::SlowLink => self.prolong_impairment(now + SLOW_LINK_DURATION),
                 PeerMessage::VoterQuery(caller, target) => {
                     self.callee.answer_voter_query(caller, target)
                 }
@@ -507,6 +512,32 @@ impl NodeCore {
             }
         }
         Ok(())
+    }
+
+    /// Records the pending sample of the CPU pressure, and ends an impairment that has expired.
+    fn update_impairment(&mut self, now: MonotonicTime) {
+        if let Some(pressure) = self.cpu_pressure.take() {
+            let peers = self.groups.engine.borrow_mut().list_peer_health(now);
+            if let Some(expiry) = self.starvation.record_sample(now, pressure, &peers) {
+                self.prolong_impairment(expiry);
+            }
+            self.groups.engine.borrow_mut().set_health(self.starvation.get_health());
+        }
+        if self.groups.impairment_expiry.get().is_some_and(|expiry| expiry <= now) {
+            self.groups.impairment_expiry.set(None);
+            self.update_replica_acceptance();
+        }
+    }
+
+    /// Keeps leases, replicas and clients away at least until `expiry`.
+    fn prolong_impairment(&self, expiry: MonotonicTime) {
+        let previous_expiry = self.groups.impairment_expiry.get();
+        self.groups.impairment_expiry.set(previous_expiry.max(Some(expiry)));
+        if previous_expiry.is_none() {
+            self.worker.counters.impairments.increment();
+            self.update_replica_acceptance();
+            self.clients.announce_impairment();
+        }
     }
 
     fn update_replica_acceptance(&self) {
@@ -543,7 +574,7 @@ unsafe impl Send for NodeCore {}
 // No type in the signature of a public method, or of a method of `Outputs`, can hold an `Rc`.
 const _: () = {
     const fn require_send<T: Send>() {}
-    require_send::<(CoreConfig, LogRecord, Input, Slowdown, Round, ReplicaFilter)>();
+    require_send::<(CoreConfig, LogRecord, Input, CpuPressure, Slowdown, Round, ReplicaFilter)>();
     require_send::<(DecodeError, ReplicaStatus, GroupStatus, CellState)>();
     require_send::<(ServerFrame, Error, LogOperation, Job, LeaseEvent)>();
 };

@@ -6,11 +6,13 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use zimra_protocol::MonotonicTime;
-use zimra_transport::{Endpoint, Waiter, Waker, read_monotonic_clock};
+use zimra_transport::{Endpoint, Waiter, Waker, read_monotonic_clock, round_up_to_tick};
 
 use crate::pacer::Pacer;
 
 const NOT_POISONED: &str = "no thread panics while it holds the lock";
+/// How late a timer may end a sleep on a machine with idle cores.
+const WAKE_UP_LATENCY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -54,6 +56,8 @@ pub(crate) struct EventLoop {
     waiter: Waiter,
     pub(crate) pacer: Pacer,
     counts: Arc<WaitCounts>,
+    /// The time of creation, plus all sleep that the thread has asked for.
+    active_origin: MonotonicTime,
 }
 
 impl EventLoop {
@@ -61,7 +65,13 @@ impl EventLoop {
         let waiter = Waiter::new()?;
         let (state, waker) = (Mutex::new(State::Running), waiter.get_waker());
         let signal = Arc::new(Signal { state, pause_ended: Condvar::new(), waker });
-        Ok(Self { signal, waiter, pacer: Pacer::new(poll_interval), counts })
+        let active_origin = read_monotonic_clock();
+        Ok(Self { signal, waiter, pacer: Pacer::new(poll_interval), counts, active_origin })
+    }
+
+    /// Returns the total time until `now`, except the sleep that the thread has asked for.
+    pub(crate) fn get_active_time(&self, now: MonotonicTime) -> Duration {
+        now - self.active_origin
     }
 
     /// Forgets earlier signals. The thread then tests its mailboxes for [`Self::wait_for_input`].
@@ -89,6 +99,7 @@ impl EventLoop {
             drop(state);
             if self.waiter.receive_events(endpoints, deadline)? {
                 self.counts.blocking_polls.fetch_add(1, Relaxed);
+                self.active_origin = self.active_origin + measure_sleep(now, deadline);
             }
             if pause.is_zero() {
                 self.pacer.record_poll(read_monotonic_clock());
@@ -99,6 +110,7 @@ impl EventLoop {
             *state = State::Paused;
             self.counts.pauses.fetch_add(1, Relaxed);
             state = self.signal.pause_ended.wait_timeout(state, pause).expect(NOT_POISONED).0;
+            self.active_origin = self.active_origin + measure_sleep(now, Some(now + pause));
             if *state == State::Paused {
                 *state = State::Running;
                 drop(state);
@@ -107,4 +119,11 @@ impl EventLoop {
         }
         Ok(())
     }
+}
+
+/// Returns how much of the time since `start` a thread that waited until `deadline` chose to sleep.
+fn measure_sleep(start: MonotonicTime, deadline: Option<MonotonicTime>) -> Duration {
+    let latest_end = deadline.map(|deadline| round_up_to_tick(deadline) + WAKE_UP_LATENCY);
+    let now = read_monotonic_clock();
+    latest_end.map_or(now, |latest_end| latest_end.min(now)) - start
 }

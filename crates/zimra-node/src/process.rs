@@ -68,10 +68,10 @@ fn measure_directory_bytes(directory: &Path) -> Option<u64> {
 }
 
 /// Returns the times of the calling thread, or `None` on a kernel without `CONFIG_SCHED_INFO`.
-pub(crate) fn read_thread_times() -> Option<ThreadTimes> {
+pub(crate) fn read_thread_times(active: Duration) -> Option<ThreadTimes> {
     let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     let mut times = text.split(' ').map_while(|field| field.parse().ok()).map(Duration::from_nanos);
-    Some(ThreadTimes { running: times.next()?, waiting: times.next()? })
+    Some(ThreadTimes { running: times.next()?, waiting: times.next()?, active })
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ mod context;
 mod defects;
 mod disk;
 mod engine;
+mod health;
 mod heartbeat_grid;
 mod image;
 mod lease_grants;
@@ -50,5 +51,6 @@ pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;
 pub use engine::Engine;
+pub use health::Health;
 pub use image::encode_replica_image;
 pub use record::has_log_entries;

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 
+use crate::Health;
 use crate::log::{Entry, Position, Term};
 use crate::membership::{Membership, ReplicaId, Satellites};
 use crate::tombstones::History;
@@ -37,6 +38,7 @@ pub(crate) enum Message {
     Heartbeat {
         sent_at: MonotonicTime,
         grace_period_ms: u16,
+        health: Health,
         notices: Vec<(GroupId, Notice)>,
     },
     HeartbeatResponse(HeartbeatResponse),
@@ -83,6 +85,7 @@ pub(crate) struct HeartbeatResponse {
     /// The heartbeat's grace period, which prolongs the grant.
     pub(crate) grace_period_ms: u16,
     pub(crate) disk: DiskStatus,
+    pub(crate) health: Health,
     pub(crate) is_accepting_replicas: bool,
 }
 

@@ -13,11 +13,12 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 
-use crate::Config;
 use crate::confirmation::PeerConfirmation;
+use crate::health::HealthTable;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
 use crate::sync_lag::SyncLag;
+use crate::{Config, Health};
 
 /// How long a suspected peer is still probed after the last group stopped using it. It exceeds the
 /// time for which the schedule names a satellite, so that suspicion does not flap.
@@ -201,10 +202,10 @@ impl Peer {
         !was_steady
     }
 
-    fn build_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
+    fn build_heartbeat(&mut self, config: &Config, now: MonotonicTime, health: Health) -> Message {
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         self.unanswered_since.get_or_insert(now);
-        self.build_uncounted_heartbeat(config, now)
+        self.build_uncounted_heartbeat(config, now, health)
     }
 
     /// Returns whether the peer is a standby that is near and has just answered, so that its
@@ -221,7 +222,12 @@ impl Peer {
             })
     }
 
-    fn build_uncounted_heartbeat(&mut self, config: &Config, now: MonotonicTime) -> Message {
+    fn build_uncounted_heartbeat(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        health: Health,
+    ) -> Message {
         let mut notices = Vec::new();
         for (&group, pending) in &mut self.notices {
             if notices.len() < MAX_NOTICES_PER_HEARTBEAT {
@@ -232,7 +238,7 @@ impl Peer {
             }
         }
         let grace_period_ms = self.get_grace_period(config).as_millis() as u16;
-        Message::Heartbeat { sent_at: now, grace_period_ms, notices }
+        Message::Heartbeat { sent_at: now, grace_period_ms, health, notices }
     }
 }
 
@@ -242,6 +248,9 @@ pub(crate) struct Peers {
     by_satellite: FxHashMap<SatelliteId, Peer>,
     /// Peers whose first heartbeat does not wait for the next interval.
     added: Vec<SatelliteId>,
+    pub(crate) local_health: Health,
+    /// It also has the satellites that send heartbeats to this engine.
+    pub(crate) health_table: HealthTable,
 }
 
 impl Peers {
@@ -337,7 +346,7 @@ impl Peers {
             }
             let may_skip = index % 2 == 1 && peer.may_skip_heartbeat(config, now);
             if !may_skip || outbox.has_frame_for(satellite) {
-                outbox.send(satellite, &peer.build_heartbeat(config, now));
+                outbox.send(satellite, &peer.build_heartbeat(config, now, self.local_health));
             } else {
                 peer.has_skipped_heartbeat = true;
             }
@@ -354,7 +363,10 @@ impl Peers {
         for (&satellite, peer) in &mut self.by_satellite {
             if peer.unanswered_count <= 1 && peer.notices.values().any(|it| it.sent_since.is_none())
             {
-                outbox.send(satellite, &peer.build_uncounted_heartbeat(config, now));
+                outbox.send(
+                    satellite,
+                    &peer.build_uncounted_heartbeat(config, now, self.local_health),
+                );
             }
         }
     }
@@ -367,7 +379,7 @@ impl Peers {
     ) {
         for satellite in self.added.drain(..) {
             if let Some(peer) = self.by_satellite.get_mut(&satellite) {
-                outbox.send(satellite, &peer.build_heartbeat(config, now));
+                outbox.send(satellite, &peer.build_heartbeat(config, now, self.local_health));
             }
         }
     }

@@ -69,13 +69,13 @@ impl Clients {
         let window = ReplyWindow::new(move |frame| worker.send_to_client(connection, frame));
         self.connections
             .insert(connection, Connection { terminal, streams: Streams::default(), window });
-        if self.context.groups.slow_link_expiry.get().is_some() {
+        if self.context.groups.impairment_expiry.get().is_some() {
             self.context.worker.send_to_client(connection, ServerFrame::SlowLink);
         }
     }
 
-    /// Asks every client to use another satellite, because forwarding would need the slow link too.
-    pub(crate) fn announce_slow_link(&self) {
+    /// Asks every client to use another satellite, because this one would forward as slowly.
+    pub(crate) fn announce_impairment(&self) {
         for &connection in self.connections.keys() {
             self.context.worker.send_to_client(connection, ServerFrame::SlowLink);
         }
@@ -135,7 +135,10 @@ impl Clients {
             ClientFrame::Ping => worker.send_to_client(connection, ServerFrame::Pong),
             ClientFrame::Probe { token } => {
                 let cell = self.context.service.find_token_cell(&token);
-                if cell.is_some_and(|cell| self.context.groups.read_cell(cell).is_some()) {
+                // A client that returned for a lease that is leaving would not be sent away again.
+                if self.context.groups.impairment_expiry.get().is_none()
+                    && cell.is_some_and(|cell| self.context.groups.read_cell(cell).is_some())
+                {
                     worker.send_to_client(connection, ServerFrame::Serving);
                 }
             }

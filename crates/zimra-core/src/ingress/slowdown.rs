@@ -3,6 +3,9 @@
 //! All threads of a saturated machine measure about the same factor, so all can yield together.
 //! Their lags differ: a light thread is hardly late, although it takes the CPU time that a busy one
 //! lacks. They first batch more, which costs only latency, and then start less.
+//!
+//! [`CpuPressure`] also counts steal time. No thread gains that when another yields, so it is a reason
+//! to move load, not to refuse it.
 
 use std::mem;
 use std::time::Duration;
@@ -11,19 +14,34 @@ use zimra_protocol::MonotonicTime;
 
 use crate::ingress::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread counts as running for this share of the time, so that a few waits prove little.
 const MIN_RUNNING_SHARE: f32 = 0.02;
 /// Threads batch more from this factor, and start less work from its square.
-const MAX_NORMAL_FACTOR: f32 = 2.0;
+pub(crate) const MAX_NORMAL_FACTOR: f32 = 2.0;
 
-/// What the kernel's scheduler reports about a thread.
+/// How a thread has spent its time.
 #[derive(Clone, Copy, Default)]
 pub struct ThreadTimes {
     /// The total time on a core.
     pub running: Duration,
     /// The total time in a run queue.
     pub waiting: Duration,
+    /// The total time except the sleep that the thread asked for. It includes steal time, and the
+    /// time by which sleeps ended late.
+    pub active: Duration,
+}
+
+/// For how long a thread was stalled in one interval: it had work, and no core. Its own load does
+/// not stall it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CpuPressure {
+    /// The stalled time divided by the interval.
+    pub stalled_share: f32,
+    /// The part of `stalled_share` that was spent in no run queue.
+    pub stolen_share: f32,
+    /// The stalled time divided by the time on a core.
+    pub stall_ratio: f32,
 }
 
 /// A thread's time on a core or in a run queue, divided by its time on a core.
@@ -54,11 +72,12 @@ impl Slowdown {
     }
 }
 
-/// Derives the [`Slowdown`] of one thread.
+/// Derives the [`Slowdown`] and the [`CpuPressure`] of one thread.
 #[derive(Default)]
 pub struct SlowdownMeter {
     next_sample_at: MonotonicTime,
     last_times: ThreadTimes,
+    last_times_read_at: Option<MonotonicTime>,
     last_wait_ratio: f32,
     smoothed_wait_ratio: f32,
 }
@@ -66,11 +85,12 @@ pub struct SlowdownMeter {
 impl SlowdownMeter {
     /// Returns a new factor once per interval. It rises only to the lower of two samples, so one stall
     /// has no effect. It falls gradually, because a thread may briefly have a core to itself.
-    pub fn poll_slowdown(
+    /// The pressure is that since the previous result, so the first result has none.
+    pub fn poll_sample(
         &mut self,
         now: MonotonicTime,
         read_times: impl FnOnce() -> Option<ThreadTimes>,
-    ) -> Option<Slowdown> {
+    ) -> Option<(Slowdown, Option<CpuPressure>)> {
         if now < self.next_sample_at {
             return None;
         }
@@ -84,7 +104,20 @@ impl SlowdownMeter {
         let lasting_ratio = wait_ratio.min(mem::replace(&mut self.last_wait_ratio, wait_ratio));
         let fall = (self.smoothed_wait_ratio - wait_ratio).max(0.0) * weight.min(1.0);
         self.smoothed_wait_ratio = lasting_ratio.max(self.smoothed_wait_ratio - fall);
-        Some(Slowdown(1.0 + self.smoothed_wait_ratio))
+        let interval = self.last_times_read_at.replace(now).map(|read_at| now - read_at);
+        let pressure = interval.map(|interval| measure_pressure(last, times, interval));
+        Some((Slowdown(1.0 + self.smoothed_wait_ratio), pressure))
+    }
+}
+
+fn measure_pressure(start: ThreadTimes, end: ThreadTimes, interval: Duration) -> CpuPressure {
+    let (running, waiting) = (end.running - start.running, end.waiting - start.waiting);
+    // The wait in a run queue after input has ended a sleep is not part of `active`.
+    let stalled = (end.active - start.active).saturating_sub(running).max(waiting);
+    CpuPressure {
+        stalled_share: stalled.div_duration_f32(interval),
+        stolen_share: (stalled - waiting).div_duration_f32(interval),
+        stall_ratio: stalled.div_duration_f32(running.max(interval.mul_f32(MIN_RUNNING_SHARE))),
     }
 }
 
@@ -100,10 +133,10 @@ mod tests {
             now = now + SAMPLE_INTERVAL;
             times.running += Duration::from_millis(10);
             times.waiting += Duration::from_millis(waiting_ms);
-            meter.poll_slowdown(now, || Some(times)).unwrap().0
+            meter.poll_sample(now, || Some(times)).unwrap().0.0
         });
         assert_eq!(factors, [1.0, 1.0, 1.0, 1.0, 4.0, 3.25]);
-        assert_eq!(meter.poll_slowdown(now, || Some(times)), None);
+        assert_eq!(meter.poll_sample(now, || Some(times)), None);
     }
 
     #[test]

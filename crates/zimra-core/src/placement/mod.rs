@@ -5,4 +5,5 @@ mod directory_planner;
 pub(crate) mod leases;
 pub(crate) mod link_probes;
 pub(crate) mod planner;
+pub(crate) mod starvation;
 pub(crate) mod witnesses;

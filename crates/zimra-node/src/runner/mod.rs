@@ -17,7 +17,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::{Context, Result};
-use zimra_core::SlowdownMeter;
+use zimra_core::{CpuPressure, SlowdownMeter};
 use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_transport::read_monotonic_clock;
 
@@ -105,11 +105,10 @@ impl Runner {
         let may_merge = components.links.is_none();
         self.adopt_components(components);
         let mut utilization = self.create_utilization();
-        let mut meter = SlowdownMeter::default();
+        let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
         loop {
-            if let Some(slowdown) = meter.poll_slowdown(read_monotonic_clock(), read_thread_times) {
-                self.event_loop.pacer.slowdown = slowdown;
-                self.components.workers.iter_mut().for_each(|it| it.core.set_slowdown(slowdown));
+            if let Some(pressure) = self.poll_meter(&mut meter) {
+                stolen_share = pressure.stolen_share;
             }
             if let Some(turn_lateness) =
                 self.run_turn(may_merge.then(|| utilization.poll_timeout()))?
@@ -120,7 +119,7 @@ impl Runner {
             if !utilization.is_sample_due(now) {
                 continue;
             }
-            match utilization.record_sample(Sample::read_thread(now)) {
+            match utilization.record_sample(Sample::read_thread(now), stolen_share) {
                 Load::Busy => {
                     self.split_thread();
                     utilization = self.create_utilization();
@@ -132,6 +131,19 @@ impl Runner {
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
         self.return_components();
         Ok(())
+    }
+
+    /// Passes a sample of `meter` to the pacer and the cores, if one is due. Returns its pressure.
+    fn poll_meter(&mut self, meter: &mut SlowdownMeter) -> Option<CpuPressure> {
+        let now = read_monotonic_clock();
+        let read_times = || read_thread_times(self.event_loop.get_active_time(now));
+        let (slowdown, pressure) = meter.poll_sample(now, read_times)?;
+        self.event_loop.pacer.slowdown = slowdown;
+        for worker in &mut self.components.workers {
+            worker.core.set_slowdown(slowdown);
+            pressure.into_iter().for_each(|pressure| worker.core.set_cpu_pressure(pressure));
+        }
+        pressure
     }
 
     fn create_utilization(&self) -> Utilization {

@@ -1,6 +1,7 @@
 //! [`Utilization`]: decides from a thread's CPU time whether it is to split or to merge.
 //!
 //! Wall time would not do: on a saturated machine every thread would split, and so cost more.
+//! Stolen time counts as not having passed, because a thread could not have used it.
 
 use std::time::Duration;
 
@@ -36,8 +37,9 @@ impl Sample {
     }
 
     /// Returns the CPU time since `earlier`, and the part of it that a thread may use.
-    fn measure_since(self, earlier: Self) -> (Duration, Duration) {
-        (self.cpu_time - earlier.cpu_time, (self.time - earlier.time).mul_f64(MAX_UTILIZATION))
+    fn measure_since(self, earlier: Self, stolen_share: f32) -> (Duration, Duration) {
+        let max_share = MAX_UTILIZATION * f64::from(1.0 - stolen_share).max(0.0);
+        (self.cpu_time - earlier.cpu_time, (self.time - earlier.time).mul_f64(max_share))
     }
 }
 
@@ -66,8 +68,9 @@ impl Utilization {
         self.excess_cpu_time + max_growth > MAX_EXCESS_CPU_TIME || self.poll_timeout() <= now
     }
 
-    pub(super) fn record_sample(&mut self, sample: Sample) -> Load {
-        let (used, allowed) = sample.measure_since(self.last_sample);
+    /// `stolen_share` is the share of recent time that was stolen from the thread.
+    pub(super) fn record_sample(&mut self, sample: Sample, stolen_share: f32) -> Load {
+        let (used, allowed) = sample.measure_since(self.last_sample, stolen_share);
         self.last_sample = sample;
         self.excess_cpu_time = (self.excess_cpu_time + used).saturating_sub(allowed);
         if self.excess_cpu_time > MAX_EXCESS_CPU_TIME {
@@ -76,7 +79,7 @@ impl Utilization {
         if sample.time < self.poll_timeout() {
             return Load::Medium;
         }
-        let (used, allowed) = sample.measure_since(self.interval_start);
+        let (used, allowed) = sample.measure_since(self.interval_start, stolen_share);
         self.interval_start = sample;
         if used < allowed.mul_f64(self.merged_share) { Load::Light } else { Load::Medium }
     }
@@ -88,6 +91,10 @@ mod tests {
 
     /// Returns the first load that is not medium, and its time in ms, within 10 s of `percent` load.
     fn find_first_change(percent: u64) -> Option<(Load, u64)> {
+        find_first_change_with_steal(percent, 0.0)
+    }
+
+    fn find_first_change_with_steal(percent: u64, stolen_share: f32) -> Option<(Load, u64)> {
         let create_sample = |time_ms| Sample {
             time: MonotonicTime(time_ms * 1000),
             cpu_time: Duration::from_micros(time_ms * percent * 10),
@@ -96,7 +103,8 @@ mod tests {
         (1..10_000).find_map(|time_ms| {
             let sample =
                 Some(create_sample(time_ms)).filter(|it| utilization.is_sample_due(it.time))?;
-            Some((utilization.record_sample(sample), time_ms)).filter(|it| it.0 != Load::Medium)
+            Some((utilization.record_sample(sample, stolen_share), time_ms))
+                .filter(|it| it.0 != Load::Medium)
         })
     }
 
@@ -107,5 +115,11 @@ mod tests {
         assert_eq!(find_first_change(59), None);
         assert_eq!(find_first_change(13), None);
         assert_eq!(find_first_change(11), Some((Load::Light, 1000)));
+    }
+
+    #[test]
+    fn thread_that_uses_all_time_that_is_not_stolen_splits() {
+        assert_eq!(find_first_change_with_steal(58, 0.4).map(|it| it.0), Some(Load::Busy));
+        assert_eq!(find_first_change_with_steal(30, 0.4), None);
     }
 }

@@ -59,8 +59,8 @@ pub enum ServerFrame {
     AcknowledgementRequest,
     /// The satellite holds the read lease that a probe asked about.
     Serving,
-    /// The satellite's link to the others is too slow. It still answers, but the client should use
-    /// another until a probe is answered.
+    /// The satellite's link to the others is too slow, or it is short of CPU time. It still answers,
+    /// but the client should use another until a probe is answered.
     SlowLink,
 }
 

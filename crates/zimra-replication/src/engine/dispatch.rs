@@ -42,11 +42,13 @@ impl<M: StateMachine> Engine<M> {
         }
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
-                Message::Heartbeat { sent_at, grace_period_ms, notices } => {
+                Message::Heartbeat { sent_at, grace_period_ms, health, notices } => {
+                    engine.context.peers.health_table.record_report(now, from, health);
                     engine.handle_heartbeat(sender, sent_at, grace_period_ms, notices);
                 }
                 Message::DiskProbeRequest => engine.context.probe_idle_disk(true),
                 Message::HeartbeatResponse(response) => {
+                    engine.context.peers.health_table.record_report(now, from, response.health);
                     engine.handle_heartbeat_response(from, response);
                 }
                 Message::ConfirmationRequest { id } => {
@@ -110,6 +112,7 @@ impl<M: StateMachine> Engine<M> {
             epoch: context.lease_grants.renew(sender, context.now + duration),
             grace_period_ms,
             disk: DiskStatus::new(context.is_disk_stalled(), context.disk.get_synced_number()),
+            health: context.peers.local_health,
             is_accepting_replicas: context.is_accepting_replicas && !context.disk.has_failed,
         };
         context.lease_grants.set_grace(sender, extension, grace_period / GRACE_FACTOR);

@@ -28,8 +28,8 @@ use crate::recovery_term::count_recoveries;
 use crate::replica::{Replica, select_arbiters};
 use crate::tombstones::{History, Tombstone};
 use crate::{
-    CandidateRanker, Config, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId,
-    ProposeError, ReadTicket, WallClock, WitnessSorter,
+    CandidateRanker, Config, Event, GroupStatus, Health, LeaseHint, Outgoing, Placement,
+    ProposalId, ProposeError, ReadTicket, WallClock, WitnessSorter,
 };
 
 /// The number of suspected satellites that suggests the loss or drain of their host.
@@ -248,6 +248,17 @@ impl<M: StateMachine> Engine<M> {
     /// either case.
     pub fn set_accepting_replicas(&mut self, is_accepting: bool) {
         self.context.is_accepting_replicas = is_accepting;
+    }
+
+    /// Sets the health that this engine's heartbeats and their responses carry.
+    pub fn set_health(&mut self, health: Health) {
+        self.context.peers.local_health = health;
+    }
+
+    /// Lists the health of each holder and follower that has not timed out at `now`, in no order.
+    pub fn list_peer_health(&mut self, now: MonotonicTime) -> Vec<Health> {
+        let timeout = self.context.config.get_failure_timeout(Duration::MAX);
+        self.context.peers.health_table.list_reports(now - timeout)
     }
 
     /// Rewrites the group's replica or tombstone, so that its older records can be discarded.

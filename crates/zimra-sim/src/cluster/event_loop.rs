@@ -143,9 +143,10 @@ impl EventLoop {
         times: Option<ThreadTimes>,
         scale: usize,
     ) -> Reads {
-        if let Some(slowdown) = self.meter.poll_slowdown(MonotonicTime(now.0), || times) {
+        if let Some((slowdown, pressure)) = self.meter.poll_sample(MonotonicTime(now.0), || times) {
             self.slowdown = slowdown;
             core.set_slowdown(slowdown);
+            pressure.into_iter().for_each(|pressure| core.set_cpu_pressure(pressure));
         }
         let poll_interval = self.slowdown.stretch_interval(poll_interval);
         let mut reads = Reads::default();

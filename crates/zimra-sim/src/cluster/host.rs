@@ -153,6 +153,7 @@ impl Host {
             self.busy_core_count += 1;
             let thread = self.threads.get_mut(&id).expect("the thread has had work");
             thread.times.waiting += queue.now - since;
+            thread.times.active += queue.now - since;
             thread.remaining_slice = TIME_SLICE;
             thread.run_work(queue, id, self.throttles.get(&id.0));
         }
@@ -176,6 +177,7 @@ impl Thread {
         let finish_time = throttle.map_or(queue.now + duration, |&(throttle, end)| {
             throttle.compute_finish_time(queue.now, duration, end)
         });
+        self.times.active += finish_time - queue.now;
         queue.schedule_event(finish_time, Event::ThreadRan(id));
     }
 }

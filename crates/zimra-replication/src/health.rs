@@ -1,0 +1,33 @@
+//! [`HealthTable`]: the [`Health`] that each peer has last reported.
+//!
+//! Heartbeats and their responses both carry the sender's health, so a holder knows that of its
+//! followers, and a follower that of its holders. No decision about safety depends on it.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use zimra_protocol::{MonotonicTime, SatelliteId};
+
+/// How well a satellite is supplied with CPU time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// The time for which it is denied a core, in percent of its time on a core.
+    pub stall_percent: u16,
+    /// Whether it is denied a core most of the time, so that it asks for its peers' measurements.
+    pub is_starved: bool,
+}
+
+/// It has at most one entry for each slot of the constellation.
+#[derive(Default)]
+pub(crate) struct HealthTable(FxHashMap<SatelliteId, (Health, MonotonicTime)>);
+
+impl HealthTable {
+    pub(crate) fn record_report(&mut self, now: MonotonicTime, from: SatelliteId, health: Health) {
+        self.0.insert(from, (health, now));
+    }
+
+    /// Removes the reports that were received before `oldest_time`, and lists the others.
+    pub(crate) fn list_reports(&mut self, oldest_time: MonotonicTime) -> Vec<Health> {
+        self.0.retain(|_, (_, received_at)| *received_at >= oldest_time);
+        self.0.values().map(|&(health, _)| health).collect()
+    }
+}
