@@ -115,13 +115,15 @@ impl<M: StateMachine> Replica<M> {
         self.resigned_term = term;
         self.write_entries(context);
         self.write_commit(context);
-        for progress in &leader.followers {
-            context.peers.post_notice(progress.satellite, group, Notice::Resign { term });
-        }
         let successor = match self.role {
             RoleState::Transferring { successor, .. } => Some(successor),
             _ => None,
         };
+        let followers = leader.followers.iter().map(|progress| progress.satellite);
+        self.announce_resignation(
+            context,
+            followers.filter(|it| successor.is_none_or(|to| to == *it)),
+        );
         context.emit(Event::LeaseReleased { group, lease_number: term, successor });
         if successor.is_none() {
             self.abandon_proposals(context, 0);

@@ -53,6 +53,8 @@ enum RoleState {
     },
     /// Has sent a transfer, and is bound by the grant in it until `expires_at`.
     Transferring {
+        /// The other followers, which learn of the resignation when this role ends.
+        uninformed: Box<[SatelliteId]>,
         successor: SatelliteId,
         expires_at: MonotonicTime,
     },
@@ -338,6 +340,9 @@ impl<M: StateMachine> Replica<M> {
         self.abandon_proposals(context, 0);
         self.cancel_installation(context);
         self.save_last_confirmation(context);
+        if let RoleState::Transferring { uninformed, .. } = &self.role {
+            self.announce_resignation(context, uninformed.iter().copied());
+        }
         let history = self.removal.take().unwrap_or_default();
         let term = self.term.max(history.get_position().term);
         // An empty disk must remain a bad one, whatever outdated history it has been told.
@@ -361,8 +366,12 @@ impl<M: StateMachine> Replica<M> {
     /// Changes the role. A leader must do so before it adopts a later term.
     fn set_role(&mut self, context: &mut Context<M>, role: RoleState) {
         let previous_holder = self.get_lease().holder;
-        if let RoleState::Leader(leader) = std::mem::replace(&mut self.role, role) {
-            self.release_lease(context, &leader);
+        match std::mem::replace(&mut self.role, role) {
+            RoleState::Leader(leader) => self.release_lease(context, &leader),
+            RoleState::Transferring { uninformed, .. } => {
+                self.announce_resignation(context, uninformed)
+            }
+            _ => {}
         }
         self.contacted_at = context.now;
         if self.get_lease().holder != previous_holder {

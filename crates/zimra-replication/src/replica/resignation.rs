@@ -12,7 +12,7 @@ use crate::Defect;
 use crate::context::Context;
 use crate::log::Term;
 use crate::membership::Member;
-use crate::message::GroupMessage;
+use crate::message::{GroupMessage, Notice};
 
 /// The number of heartbeat intervals without a quorum after which a new leader resigns. It may
 /// begin with outdated suspicions.
@@ -33,6 +33,18 @@ impl<M: StateMachine> Replica<M> {
         // The others would yield to its longer log, although it may be unable to hear them.
         if let RoleState::Leaderless(election) = &mut self.role {
             election.pause_campaign(context);
+        }
+    }
+
+    /// Has heartbeats tell `followers` that the lease of `resigned_term` has ended.
+    pub(super) fn announce_resignation(
+        &self,
+        context: &mut Context<M>,
+        followers: impl IntoIterator<Item = SatelliteId>,
+    ) {
+        for follower in followers {
+            let notice = Notice::Resign { term: self.resigned_term };
+            context.peers.post_notice(follower, self.group, notice);
         }
     }
 

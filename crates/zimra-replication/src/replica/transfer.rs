@@ -9,8 +9,9 @@
 //!   one of their disks is good, and a booting replica skips the terms that follow its disk's.
 //! - **The successor reads at once.** Nothing beyond the message's commit index was revealed, and
 //!   the message is also a grant, measured from an earlier reading of the successor's own clock.
-//! - **A lost message is not retransmitted.** The resignation in the next heartbeat makes the other
-//!   voters elect a leader.
+//! - **A lost message is not retransmitted.** The resignation in the next heartbeat makes the
+//!   successor start an election. The other followers get it only when the transfer has ended, because
+//!   their vote requests could overtake the message in a busy successor's input.
 
 use std::time::Duration;
 
@@ -48,7 +49,11 @@ impl<M: StateMachine> Replica<M> {
             self.retransmit_tail(context, to);
             context.outbox.send_to_group(to, self.group, GroupMessage::Transfer(transfer));
             let expires_at = context.now + context.config.election_timeout;
-            self.set_role(context, RoleState::Transferring { successor: to, expires_at });
+            let uninformed = self.list_followers().filter(|follower| *follower != to).collect();
+            self.set_role(
+                context,
+                RoleState::Transferring { successor: to, expires_at, uninformed },
+            );
             self.raise_term(context, self.term + 1);
         }
     }

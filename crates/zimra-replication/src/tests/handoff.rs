@@ -188,6 +188,19 @@ fn r22_lost_transfer_of_an_idle_group_leads_to_an_election() {
 }
 
 #[test]
+fn successor_that_reads_its_transfer_late_causes_no_election() {
+    let mut cluster = Cluster::start();
+    let election_count = cluster.statistics.election_count;
+    cluster.intercept = |frame| (frame.from, frame.to) == (0, 1);
+    cluster.set_placement(build_placement(1, [0, 1, 2], &[]));
+    cluster.run_for(from_ms(300));
+    assert!(cluster.intercepted.iter().any(is_transfer));
+    cluster.deliver_intercepted();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.statistics.election_count, election_count);
+}
+
+#[test]
 fn r5_holder_fails_at_each_step_of_a_membership_change() {
     for step_count in 0..60 {
         let mut cluster = Cluster::start();
