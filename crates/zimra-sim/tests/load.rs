@@ -62,7 +62,6 @@ fn host_that_loses_most_of_its_cores_holds_no_election_and_recovers() {
 }
 
 #[test]
-#[should_panic(expected = "in seconds 11..23")]
 fn starved_owner_gives_its_load_to_other_satellites() {
     assert_seed_passes(LoadScenario::CpuThrottle, 1);
 }

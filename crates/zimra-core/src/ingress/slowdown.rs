@@ -140,6 +140,18 @@ mod tests {
     }
 
     #[test]
+    fn steal_time_is_pressure_but_no_slowdown() {
+        let mut meter = SlowdownMeter::default();
+        let samples = [1, 2].map(|count| {
+            let active = SAMPLE_INTERVAL * count;
+            let times = ThreadTimes { running: active / 4, waiting: Duration::ZERO, active };
+            meter.poll_sample(MonotonicTime(0) + active, || Some(times)).unwrap()
+        });
+        let pressure = CpuPressure { stalled_share: 0.75, stolen_share: 0.75, stall_ratio: 3.0 };
+        assert_eq!(samples, [(Slowdown(1.0), None), (Slowdown(1.0), Some(pressure))]);
+    }
+
+    #[test]
     fn threads_batch_before_they_start_less() {
         let effects = [1.0, 2.0, 4.0, 8.0, 16.0].map(Slowdown).map(|slowdown| {
             let interval = slowdown.stretch_interval(Duration::from_millis(3));

@@ -81,3 +81,61 @@ fn compute_median_factor(peers: &[Health]) -> Option<f32> {
     percents.sort_unstable();
     percents.get(percents.len() / 2).map(|&percent| 1.0 + f32::from(percent) / 100.0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: (f32, f32) = (0.0, 0.0);
+    const THROTTLED: (f32, f32) = (0.85, 5.7);
+
+    /// Returns the indexes of the `samples`, each a stalled share and a stall ratio, that start or
+    /// prolong a refusal of replicas.
+    fn list_refusals(samples: &[(f32, f32)], peer_percents: &[u16]) -> Vec<usize> {
+        let create_health = |&stall_percent| Health { stall_percent, is_starved: false };
+        let peers = Vec::from_iter(peer_percents.iter().map(create_health));
+        let mut starvation = Starvation::default();
+        let is_refusal = |&index: &usize| {
+            let (stalled_share, stall_ratio) = samples[index];
+            let pressure = CpuPressure { stalled_share, stolen_share: 0.0, stall_ratio };
+            let now = MonotonicTime(0) + SAMPLE_INTERVAL * index as u32;
+            starvation.record_sample(now, pressure, &peers).is_some()
+        };
+        (0..samples.len()).filter(is_refusal).collect()
+    }
+
+    #[test]
+    fn starvation_must_last_a_second() {
+        assert_eq!(list_refusals(&[THROTTLED; 5], &[0, 10]), [3, 4]);
+        assert_eq!(list_refusals(&[THROTTLED, THROTTLED, THROTTLED, IDLE].repeat(3), &[0]), []);
+    }
+
+    #[test]
+    fn leases_stay_unless_most_peers_have_room() {
+        for peer_percents in [&[][..], &[0, 570], &[0, 250, 250]] {
+            assert_eq!(list_refusals(&[THROTTLED; 8], peer_percents), []);
+        }
+        assert_eq!(list_refusals(&[(0.9, 40.0); 8], &[400, 400]), []);
+        assert_eq!(list_refusals(&[THROTTLED; 4], &[0, 0, 570]), [3]);
+    }
+
+    #[test]
+    fn light_stalls_start_no_refusal_but_prolong_one() {
+        let light = (0.2, 10.0);
+        assert_eq!(list_refusals(&[light; 8], &[0]), []);
+        assert_eq!(
+            list_refusals(&[&[THROTTLED; 4][..], &[IDLE, light, IDLE]].concat(), &[0]),
+            [3, 5]
+        );
+    }
+
+    #[test]
+    fn worker_probes_only_while_a_peer_is_starved() {
+        let (mut starvation, now) = (Starvation::default(), MonotonicTime(0));
+        for is_starved in [false, true, false] {
+            let peers = [Health { stall_percent: 570, is_starved }];
+            starvation.record_sample(now, CpuPressure::default(), &peers);
+            assert_eq!(starvation.get_probe_time(now).is_some(), is_starved);
+        }
+    }
+}
