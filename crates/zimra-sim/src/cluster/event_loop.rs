@@ -81,6 +81,10 @@ pub(super) struct EventLoop {
     /// The time of the last turn, if it left client input unread.
     backlog_time: Option<Timestamp>,
     next_poll_at: Timestamp,
+    /// The end of the last turn, while the thread sleeps.
+    pub(super) sleep_start: Option<Timestamp>,
+    /// The total time by which sleeps have ended after their deadlines.
+    overslept_time: Duration,
     meter: SlowdownMeter,
     slowdown: Slowdown,
 }
@@ -134,6 +138,13 @@ impl EventLoop {
         }
     }
 
+    /// Records that the thread wakes at `now`. `deadline` is the core's next timeout.
+    pub(super) fn end_sleep(&mut self, now: Timestamp, deadline: Option<Timestamp>) {
+        if let Some((start, deadline)) = self.sleep_start.take().zip(deadline) {
+            self.overslept_time += now - deadline.max(self.next_poll_at).max(start);
+        }
+    }
+
     /// Gives `core` the input of a turn that starts at `now`.
     pub(super) fn feed_core(
         &mut self,
@@ -143,6 +154,7 @@ impl EventLoop {
         times: Option<ThreadTimes>,
         scale: usize,
     ) -> Reads {
+        let times = times.map(|it| ThreadTimes { active: it.active + self.overslept_time, ..it });
         if let Some((slowdown, pressure)) = self.meter.poll_sample(MonotonicTime(now.0), || times) {
             self.slowdown = slowdown;
             core.set_slowdown(slowdown);

@@ -223,8 +223,10 @@ impl Cluster {
 
     /// Puts the worker's thread in the run queue.
     pub(super) fn request_charged_turn(&mut self, address: WorkerAddress) {
+        let now = self.queue.now;
         let Some(worker) = self.find_worker(address) else { return };
         (worker.next_turn, worker.thread.is_in_turn) = (None, true);
+        worker.thread.event_loop.end_sleep(now, worker.thread.deadline);
         self.submit_work(get_thread(address), costs::TURN, Event::TurnStarted(address));
     }
 
@@ -254,8 +256,10 @@ impl Cluster {
     }
 
     pub(super) fn finish_charged_turn(&mut self, address: WorkerAddress, outputs: TurnOutputs) {
+        let now = self.queue.now;
         let worker = self.find_worker(address).expect("stopping a process cancels its work");
         worker.thread.is_in_turn = false;
+        worker.thread.event_loop.sleep_start = Some(now);
         self.wake_worker(address);
         self.carry_out_outputs(address, outputs);
     }
