@@ -535,6 +535,7 @@ impl NodeCore {
         self.groups.impairment_expiry.set(previous_expiry.max(Some(expiry)));
         if previous_expiry.is_none() {
             self.worker.counters.impairments.increment();
+            tracing::warn!("giving up leases: the link is slow or CPU time is short");
             self.update_replica_acceptance();
             self.clients.announce_impairment();
         }
