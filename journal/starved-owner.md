@@ -51,4 +51,5 @@ Any change moves the failing seeds, so only the first three rows show an effect.
 - **Workers of a saturated machine can still move.** In one run of `starved_machine`, 42 of 6,336 workers gave up their leases: 6 while the cluster started, and 36 later.
   The log does not tell a slow link from starvation. A guess: light peers are woken promptly, and so report room that they lack. A host's run-queue pressure would be a better report.
 - Both runs of `starved_machine` ended when a generator failed, at 876,273 and 883,604 errors. So did one run of 832effc, without these changes, at 907,830.
+- After a rebase on 5e0fe93, seed 1 has both kinds of violation too, so `starved_owner_keeps_the_time_limits` is an expected failure.
 - The health table has replaced no other tracker of peers yet.
