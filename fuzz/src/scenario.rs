@@ -101,8 +101,8 @@ fn use_conversations(cluster: &mut Cluster, admin: Credentials, member: Credenti
     let direct_id = create_conversation(None)?;
     let conversation_id = create_conversation(Some("group".into()))?;
     let operations = [
-        SendMessage { conversation_id: direct_id, text: "مرحبا".into() },
-        SendMessage { conversation_id, text: "নমস্কার".into() },
+        SendMessage { conversation_id: direct_id, text: "مرحبا".into(), options: None },
+        SendMessage { conversation_id, text: "নমস্কার".into(), options: None },
         SetTitle { conversation_id, title: "title".into() },
         RemoveMember { conversation_id, account_id },
         AddMember { conversation_id, account_id, role: None },

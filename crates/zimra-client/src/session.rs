@@ -3,7 +3,7 @@
 use zimra_protocol::api::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, FeedPage, Message,
     MessageRange, Operation, Page, PageQuery, Password, Post, PostRequest, Profile, Request, Role,
-    SessionInfo, SyncPage, SyncPosition,
+    SendOptions, SessionInfo, SyncPage, SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, IdempotencyKey, PostId, SessionId, Token,
@@ -267,7 +267,19 @@ impl Session {
         text: impl Into<String>,
         key: Option<IdempotencyKey>,
     ) -> Result<Acknowledged<Message>, Error> {
-        let request = ConversationRequest::SendMessage { conversation_id, text: text.into() };
+        self.send_message_with_options(conversation_id, text, SendOptions::default(), key).await
+    }
+
+    /// Like [`Self::send_message`], with optional fields such as a quote.
+    pub async fn send_message_with_options(
+        &self,
+        conversation_id: ConversationId,
+        text: impl Into<String>,
+        options: SendOptions,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Acknowledged<Message>, Error> {
+        let (text, options) = (text.into(), options.into_field());
+        let request = ConversationRequest::SendMessage { conversation_id, text, options };
         self.execute_with_key(request, key).await
     }
 

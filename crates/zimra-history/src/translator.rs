@@ -125,7 +125,7 @@ impl Translator {
     ) -> Option<Call> {
         let decrypt_id = |conversation_id| self.cipher.decrypt_conversation(conversation_id);
         Some(match *request {
-            ConversationRequest::SendMessage { conversation_id, ref text } => Call::Append {
+            ConversationRequest::SendMessage { conversation_id, ref text, .. } => Call::Append {
                 stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
                 key,
                 digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),

@@ -4,7 +4,7 @@ use zimra_golden::Golden;
 use zimra_protocol::CellId;
 
 use crate::checkpoint::Checkpoint;
-use crate::messaging::{Content, OldChanges, PreviewFields, StreamPass, StreamPassV1};
+use crate::messaging::{Content, MessagePart, OldChanges, PreviewFields, StreamPass, StreamPassV1};
 use crate::outbox_series::DeferredTopic;
 use crate::publishing::PostContent;
 use crate::streams::{EvictedHeader, Record, WriteResult};
@@ -42,5 +42,6 @@ fn payloads_match_their_golden_file() {
         .add_type::<EvictedHeader>("reply_list_header")
         .add_type::<WriteResult>("result")
         .add_type::<PreviewFields<Record>>("preview")
+        .add_type::<MessagePart>("message_part")
         .assert_file("golden/payloads.txt");
 }

@@ -100,7 +100,7 @@ impl Accounts {
                 let conversation = ConversationKey::from_pair(account, peer);
                 let conversation_id = self.cipher.encrypt_conversation(conversation);
                 let text = workload.sample_text(random).to_owned();
-                ConversationRequest::SendMessage { conversation_id, text }.into()
+                ConversationRequest::SendMessage { conversation_id, text, options: None }.into()
             }
             Operation::Page => {
                 let limit = PAGE_POST_COUNT as u32;
@@ -163,8 +163,11 @@ fn check_response(
     request: Request,
     response: Response,
 ) -> Result<()> {
-    if let ApiOperation::Conversation(ConversationRequest::SendMessage { conversation_id, text }) =
-        request.operation
+    if let ApiOperation::Conversation(ConversationRequest::SendMessage {
+        conversation_id,
+        text,
+        ..
+    }) = request.operation
     {
         let Acknowledged::<Message> { value, receipt } = Acknowledged::from_response(response)?;
         let expected = (conversation_id, MessageContent::Text(text), request.idempotency_key);

@@ -194,6 +194,7 @@ impl Session {
         let operation = Operation::Conversation(ConversationRequest::SendMessage {
             conversation_id: generator.cipher.encrypt_conversation(key),
             text: generate_text(generator.population.parameters.message_bytes, random),
+            options: None,
         });
         let label = Label::new(kind, time).with_data_cell(key.get_home_cell());
         Some((label, operation))

@@ -119,7 +119,8 @@ async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<(
         timer.measure_read(user, ListMessages { conversation_id, range, limit }, limit).await?;
     }
     let create_text = || generate_text(fixture.size.text_bytes);
-    let send_message = async || Ok(SendMessage { conversation_id, text: create_text() });
+    let send_message =
+        async || Ok(SendMessage { conversation_id, text: create_text(), options: None });
     timer.measure_write(user, send_message).await?;
     // Deletes from the oldest message on. The sends above ensure that there are enough.
     let deleted_count = Cell::new(0);

@@ -162,7 +162,7 @@ impl From<&ConversationRequest> for HttpRequest {
     fn from(request: &ConversationRequest) -> Self {
         use ConversationRequest::*;
         match request {
-            SendMessage { conversation_id: id, text } => {
+            SendMessage { conversation_id: id, text, .. } => {
                 Self::new("POST", "/conversations/*/messages", &[id])
                     .with_body(json!({"text": text}))
             }

@@ -13,7 +13,8 @@ fn acknowledgement_matches_its_send_only_with_the_same_sender_and_text() {
     let cipher = IdCipher::new([7; 16]);
     let translator = Translator::new(cipher.clone());
     let conversation_id = cipher.encrypt_conversation(CONVERSATION);
-    let send = ConversationRequest::SendMessage { conversation_id, text: "hello".into() };
+    let send =
+        ConversationRequest::SendMessage { conversation_id, text: "hello".into(), options: None };
     let idempotency_key = Some("key".parse().unwrap());
     let request =
         Request { token: None, idempotency_key, operation: Operation::Conversation(send) };
@@ -22,6 +23,7 @@ fn acknowledgement_matches_its_send_only_with_the_same_sender_and_text() {
 
     let is_match = |sender: AccountKey, text: &str| {
         let message = Message {
+            details: None,
             conversation_id,
             sequence: 1,
             sender_id: cipher.encrypt_account(sender),

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
 use super::{AccountSummary, SyncPosition};
+use crate::hash::AddedField;
 use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp, codec};
 
 /// A request about conversations.
@@ -11,7 +12,7 @@ use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp, codec}
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum ConversationRequest {
     /// Appends a message. Returns the `Message`.
-    SendMessage { conversation_id: ConversationId, text: String },
+    SendMessage { conversation_id: ConversationId, text: String, options: Option<Box<SendOptions>> },
     /// Returns a page of `Messages`.
     ListMessages { conversation_id: ConversationId, range: MessageRange, limit: u32 },
     /// Opens the direct conversation with one other member; a title or several members make a new
@@ -37,7 +38,12 @@ pub enum ConversationRequest {
 declare_writes! {
     ConversationRequest {
         reads: ListMessages, ListConversations, GetConversation;
-        SendMessage { conversation_id, text } => ([2_u8, 0], conversation_id, text),
+        SendMessage { conversation_id, text, options } => (
+            [2_u8, 0],
+            conversation_id,
+            text,
+            AddedField("reply_to_sequence", options.as_ref().and_then(|it| it.reply_to_sequence)),
+        ),
         CreateConversation { member_ids, title } => ([2_u8, 2], member_ids, title),
         SetTitle { conversation_id, title } => ([2_u8, 5], conversation_id, title),
         DeleteMessage { conversation_id, sequence } => ([2_u8, 6], conversation_id, sequence),
@@ -45,6 +51,20 @@ declare_writes! {
         AddMember { conversation_id, account_id, role } =>
             ([2_u8, 8], conversation_id, account_id, role),
         RemoveMember { conversation_id, account_id } => ([2_u8, 9], conversation_id, account_id),
+    }
+}
+
+/// The optional fields of a send.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendOptions {
+    /// The earlier record of the conversation that the message quotes.
+    pub reply_to_sequence: Option<u64>,
+}
+
+impl SendOptions {
+    /// Returns the `options` of a request, which are `None` if no field is set.
+    pub fn into_field(self) -> Option<Box<Self>> {
+        (self != Self::default()).then(|| Box::new(self))
     }
 }
 
@@ -127,6 +147,15 @@ pub struct Message {
     pub created_at: Timestamp,
     /// The key of the send. Only its sender sees it.
     pub idempotency_key: Option<IdempotencyKey>,
+    /// What a message has besides its text, if anything.
+    pub details: Option<Box<MessageDetails>>,
+}
+
+/// The optional parts of a message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageDetails {
+    /// The earlier record of the conversation that the message quotes.
+    pub reply_to_sequence: Option<u64>,
 }
 
 /// The content of a record. Satellites store it with account keys in place of ids.

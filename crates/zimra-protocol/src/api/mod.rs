@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 pub use account::{AccountRequest, AccountSummary, Credentials, Password, Profile, SessionInfo};
 pub use conversation::{
     Conversation, ConversationKind, ConversationRequest, Event, EventBody, Member, Message,
-    MessageContent, MessageRange, Role,
+    MessageContent, MessageDetails, MessageRange, Role, SendOptions,
 };
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
 pub use post::{FeedPage, Post, PostRequest};

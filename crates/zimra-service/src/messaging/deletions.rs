@@ -84,7 +84,7 @@ pub(super) async fn erase_message(
     if record.sender != caller {
         return refuse_deletion("only its sender can delete a message");
     }
-    match decode_content(&record)? {
+    match decode_content(&record)?.0 {
         Content::Deleted => {
             check_earlier_refusal(service, id).await?;
             service

@@ -2,24 +2,25 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::Location;
-use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response};
+use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response, SendOptions};
 use zimra_protocol::{
     AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, RefuseMessage, View, decode_content, encode_text, find_peer_names,
-    get_view, list_unchecked_recipients, needs_deletion_check,
+    AppendMessage, Content, RefuseMessage, View, decode_content, find_peer_names, get_view,
+    list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
 use super::Membership;
+use super::message_parts::{build_details, encode_send};
 use super::pages::{PageQuery, read_page};
 use super::record_cache::cache_record;
 use super::sender_erasure::close_if_deleted;
 use super::views::merge_view;
 use crate::Service;
 use crate::records::StoredRecord;
-use crate::validation::{check_limit, check_text};
+use crate::validation::check_limit;
 use crate::writes::{Caller, NewRecord, WriteOperation};
 
 /// Up to this distance, a send has the latency target of a local one, whatever its route.
@@ -50,19 +51,16 @@ pub struct StoredMessage {
 pub(super) struct MessageSend<'a>(Membership<'a>);
 
 impl<'a> WriteOperation<'a> for MessageSend<'a> {
-    type Input = (ConversationId, &'a str);
+    type Input = (ConversationId, &'a str, Option<&'a SendOptions>);
     type Identity = (ConversationKey, NewRecord);
 
     fn prepare_write(
         caller: Caller<'a>,
-        (id, text): Self::Input,
+        (id, text, options): Self::Input,
     ) -> Result<(Self, Self::Identity), Error> {
         let membership = Membership::from_caller(caller, id)?;
-        check_text(text)?;
-        Ok((
-            Self(membership),
-            (membership.conversation, NewRecord::new(caller, encode_text(text))?),
-        ))
+        let record = NewRecord::new(caller, encode_send(text, options)?)?;
+        Ok((Self(membership), (membership.conversation, record)))
     }
 
     fn apply_write(
@@ -215,7 +213,8 @@ pub(super) fn build_message(
     record: &Record,
 ) -> Result<Message, Error> {
     let cipher = &membership.service.shared.cipher;
-    let content = match decode_content(record)? {
+    let (content, parts) = decode_content(record)?;
+    let content = match content {
         Content::Text(text) => MessageContent::Text(text),
         Content::Deleted => MessageContent::Deleted,
         Content::TitleChanged(title) => MessageContent::TitleChanged(title),
@@ -237,5 +236,6 @@ pub(super) fn build_message(
         content,
         created_at: record.created_at,
         idempotency_key: key.cloned(),
+        details: build_details(parts),
     })
 }

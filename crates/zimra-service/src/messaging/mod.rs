@@ -15,6 +15,7 @@ mod events;
 mod groups;
 mod intents;
 mod lists;
+mod message_parts;
 mod messages;
 mod notices;
 mod pages;
@@ -114,8 +115,9 @@ pub(crate) async fn handle_request(
     let open = |id| Membership::from_id(service, admit_reader()?, id);
     // The other requests are boxed, so that they do not enlarge the future of a send.
     match *operation {
-        ConversationRequest::SendMessage { conversation_id, ref text } => {
-            execute_write::<MessageSend>(service, request, (conversation_id, text)).await
+        ConversationRequest::SendMessage { conversation_id, ref text, ref options } => {
+            let input = (conversation_id, &text[..], options.as_deref());
+            execute_write::<MessageSend>(service, request, input).await
         }
         ConversationRequest::ListMessages { conversation_id, range, limit } => {
             Box::pin(messages::list_messages(open(conversation_id)?, range, limit)).await

@@ -207,7 +207,11 @@ fn unreachable_cells_bound_the_backlog_by_refusing_only_writes_that_concern_them
 pub(super) fn send_messages(sender: TestUser, conversation_id: ConversationId, count: usize) {
     for _ in 0..count {
         sender
-            .execute(ConversationRequest::SendMessage { conversation_id, text: "text".into() })
+            .execute(ConversationRequest::SendMessage {
+                conversation_id,
+                text: "text".into(),
+                options: None,
+            })
             .unwrap();
     }
 }
@@ -427,7 +431,8 @@ fn message_overtakes_the_deletions_of_its_group() {
     let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
     let members = create_members(&cluster, 1000);
     let conversation_id = create_group(admin, &members);
-    let send = || ConversationRequest::SendMessage { conversation_id, text: "a".into() };
+    let send =
+        || ConversationRequest::SendMessage { conversation_id, text: "a".into(), options: None };
     (0..400).for_each(|_| drop(admin.execute(send()).unwrap()));
     cluster.advance_time(Duration::from_secs(10));
     let requests = Vec::from_iter((1..=400).map(|sequence| {

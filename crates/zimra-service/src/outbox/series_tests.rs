@@ -88,7 +88,11 @@ fn merged_retries_give_each_member_its_records_and_deletions_once() {
                 }
                 _ => {
                     live_sequences.push(get_row(admin, conversation_id).0 + 1);
-                    ConversationRequest::SendMessage { conversation_id, text: "text".into() }
+                    ConversationRequest::SendMessage {
+                        conversation_id,
+                        text: "text".into(),
+                        options: None,
+                    }
                 }
             };
             admin.execute(request).unwrap();

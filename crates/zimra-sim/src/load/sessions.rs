@@ -79,7 +79,7 @@ impl Session {
         let operation: Operation = match (random.draw_number(0..249), conversation_id) {
             (0..40, Some(conversation_id)) => {
                 let text = self.generate_text(MESSAGE_BYTES);
-                ConversationRequest::SendMessage { conversation_id, text }.into()
+                ConversationRequest::SendMessage { conversation_id, text, options: None }.into()
             }
             (40..44, Some(conversation_id)) => {
                 let (range, limit) = (MessageRange::Newest, DEFAULT_MESSAGE_PAGE_ITEMS);

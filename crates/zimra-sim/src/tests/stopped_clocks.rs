@@ -97,6 +97,7 @@ fn resumed_holder_passes_no_write_of_a_revoked_token_to_another_cell() {
     assert_group_is_unchanged(SUVA, |conversation_id, _| ConversationRequest::SendMessage {
         conversation_id,
         text: "text".into(),
+        options: None,
     });
 }
 

@@ -251,9 +251,11 @@ impl Session {
         let (conversation_id, last_sequence) = random.try_choose_item(&conversations)?;
         let sequence = random.draw_number(0..=last_sequence);
         Some(match action {
-            Action::SendMessage => {
-                ConversationRequest::SendMessage { conversation_id, text: self.generate_text() }
-            }
+            Action::SendMessage => ConversationRequest::SendMessage {
+                conversation_id,
+                text: self.generate_text(),
+                options: None,
+            },
             Action::ListMessages => {
                 use MessageRange::{After, Before, Newest};
                 let range = random.choose_item(&[Newest, After(sequence), Before(sequence + 1)]);

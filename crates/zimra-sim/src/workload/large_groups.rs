@@ -68,7 +68,11 @@ impl LargeGroups {
                 return Err("creating a large group returned no conversation".into());
             };
             let conversation_id = group.conversation_id;
-            let send = ConversationRequest::SendMessage { conversation_id, text: "text".into() };
+            let send = ConversationRequest::SendMessage {
+                conversation_id,
+                text: "text".into(),
+                options: None,
+            };
             try_join_all((0..MESSAGE_COUNT).map(|_| require_success(&admin, send.clone()))).await?;
             groups.push(conversation_id);
         }

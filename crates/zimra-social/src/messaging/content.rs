@@ -1,6 +1,6 @@
-//! The payload of a conversation's record.
+//! The payload of a conversation's record: a [`Content`], and after a text any [`MessagePart`]s.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageContent;
 use zimra_protocol::{AccountKey, Error, ErrorCode, codec};
 
@@ -9,13 +9,30 @@ use crate::streams::{Body, Record};
 /// The text or change that a record holds.
 pub type Content = MessageContent<AccountKey>;
 
-/// Encodes [`Content::Text`] without first copying `text`.
+/// An optional part of a message. It adds no bytes to a message that lacks it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MessagePart {
+    /// The sequence number of the quoted record.
+    Quote(u64),
+}
+
+/// Encodes a message without parts.
 pub fn encode_text(text: &str) -> Body {
+    encode_message(text, &[])
+}
+
+/// Encodes [`Content::Text`] and `parts`, without first copying `text`.
+pub fn encode_message(text: &str, parts: &[MessagePart]) -> Body {
     #[derive(Serialize)]
     enum BorrowedContent<'a> {
         Text(&'a str),
     }
-    Body::Payload(codec::encode(&BorrowedContent::Text(text)))
+    let content = BorrowedContent::Text(text);
+    let parts_bytes: usize = parts.iter().map(codec::measure_size).sum();
+    let mut payload = Vec::with_capacity(codec::measure_size(&content) + parts_bytes);
+    codec::encode_into(&content, &mut payload);
+    parts.iter().for_each(|part| codec::encode_into(part, &mut payload));
+    Body::Payload(payload.into())
 }
 
 pub(super) fn encode_content(content: &Content) -> Body {
@@ -28,8 +45,17 @@ pub fn is_live_message(record: &Record<impl AsRef<[u8]>>) -> bool {
     record.get_payload().is_some_and(|payload| payload.starts_with(&[0]))
 }
 
-/// Returns the content of a conversation's record.
-pub fn decode_content(record: &Record) -> Result<Content, Error> {
-    let Some(payload) = record.get_payload() else { return Ok(Content::Deleted) };
-    codec::decode(payload).map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))
+/// Returns the content and the parts of a conversation's record.
+pub fn decode_content(
+    record: &Record<impl AsRef<[u8]>>,
+) -> Result<(Content, Vec<MessagePart>), Error> {
+    let Some(mut payload) = record.get_payload() else { return Ok((Content::Deleted, Vec::new())) };
+    let convert_error =
+        |error: codec::DecodeError| Error::new(ErrorCode::Internal, error.to_string());
+    let (content, mut parts) =
+        (codec::decode_next(&mut payload).map_err(convert_error)?, Vec::new());
+    while !payload.is_empty() {
+        parts.push(codec::decode_next(&mut payload).map_err(convert_error)?);
+    }
+    Ok((content, parts))
 }

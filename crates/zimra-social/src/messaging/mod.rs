@@ -44,7 +44,9 @@ pub use commands::{
     MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount, RefuseMessage,
     RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2, StorePreviews,
 };
-pub use content::{Content, decode_content, encode_text, is_live_message};
+pub use content::{
+    Content, MessagePart, decode_content, encode_message, encode_text, is_live_message,
+};
 pub use conversations::Conversations;
 pub(crate) use deletions::apply_deletion_v2;
 pub use deletions::{DeletionId, DeletionNoticeV2, require_message};

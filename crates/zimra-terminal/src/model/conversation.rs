@@ -144,6 +144,10 @@ pub(crate) struct Message {
     /// Byte for byte as it was sent. Null unless `kind` is `text`.
     #[schema(required)]
     text: Option<String>,
+    /// The earlier record that the message quotes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reply_to_sequence: Option<u64>,
     created_at: Time,
     /// Only the sender sees it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -174,6 +178,7 @@ impl From<api::Message> for Message {
             Content::TitleChanged(title) => (None, Some(title)),
             _ => (None, None),
         };
+        let details = message.details.map(|it| *it).unwrap_or_default();
         Self {
             conversation_id: ConversationId(message.conversation_id),
             sequence: message.sequence,
@@ -183,6 +188,7 @@ impl From<api::Message> for Message {
             title,
             sender_id: AccountId(message.sender_id),
             text,
+            reply_to_sequence: details.reply_to_sequence,
             created_at: Time(message.created_at),
             idempotency_key: message.idempotency_key.map(|key| key.to_string()),
             receipt: None,

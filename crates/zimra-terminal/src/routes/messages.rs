@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{self, ConversationRequest, MessageRange};
+use zimra_client::api::{self, ConversationRequest, MessageRange, SendOptions};
 use zimra_client::{Acknowledged, Client, ConversationId, ErrorCode, MessagePage};
 use zimra_protocol::ParseIdError;
 use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
@@ -32,6 +32,9 @@ struct MessageBody {
     /// At most 16 KiB of UTF-8.
     #[schema(min_length = 1)]
     text: String,
+    /// An earlier record of the conversation, which the message quotes.
+    #[schema(minimum = 1)]
+    reply_to_sequence: Option<u64>,
 }
 
 /// Appends a message to a conversation.
@@ -43,10 +46,11 @@ struct MessageBody {
 async fn send_message(
     caller: Caller,
     Path(conversation_id): Path<ConversationId>,
-    Body(MessageBody { text }): Body<MessageBody>,
+    Body(MessageBody { text, reply_to_sequence }): Body<MessageBody>,
 ) -> Result<Created<Message>> {
     caller.require_key()?;
-    let request = ConversationRequest::SendMessage { conversation_id, text };
+    let options = SendOptions { reply_to_sequence }.into_field();
+    let request = ConversationRequest::SendMessage { conversation_id, text, options };
     respond_created(caller.execute::<Acknowledged<api::Message>>(request).await?)
 }
 

@@ -99,7 +99,8 @@ fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
         let request = Request { idempotency_key, ..user.build_request(operation) };
         cluster.execute_request(&request).err().map(|error| error.code)
     };
-    let send = ConversationRequest::SendMessage { conversation_id, text: "refused".into() };
+    let send =
+        ConversationRequest::SendMessage { conversation_id, text: "refused".into(), options: None };
     assert_eq!(execute_write(send.into(), Duration::from_secs(1 << 30)), Some(ErrorCode::Blocked));
     user.archive_results();
     disconnect_archive(&cluster, user);
@@ -137,7 +138,8 @@ fn reinstatement_distinguishes_applied_and_refused_writes_with_equal_effects() {
     let peer = TestUser::sign_up(&cluster, "bola", DHAKA);
     let conversation_id = peer.create_conversation(&[user], Some("Group")).unwrap();
     cluster.advance_time(Duration::from_secs(2));
-    let send = ConversationRequest::SendMessage { conversation_id, text: "text".into() };
+    let send =
+        ConversationRequest::SendMessage { conversation_id, text: "text".into(), options: None };
     let creation = PostRequest::CreatePost { text: "text".into(), reply_to: None };
     let (Ok(Response::Message(message, _)), Ok(Response::Post(post, _))) =
         (user.execute(send), user.execute(creation))

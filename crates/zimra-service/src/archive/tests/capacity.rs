@@ -123,7 +123,7 @@ fn events_from_another_cell_do_not_grow_a_full_tail() {
         for conversation_id in groups.into_iter().cycle().take(200) {
             let text = "text".into();
             remote_user
-                .execute(ConversationRequest::SendMessage { conversation_id, text })
+                .execute(ConversationRequest::SendMessage { conversation_id, text, options: None })
                 .unwrap();
             cluster.advance_time(Duration::from_millis(100));
         }

@@ -69,8 +69,11 @@ impl<'a> Chat<'a> {
 
     fn build_send(&self, text: &str) -> Request {
         let conversation_id = self.conversation_id;
-        self.user
-            .build_request(ConversationRequest::SendMessage { conversation_id, text: text.into() })
+        self.user.build_request(ConversationRequest::SendMessage {
+            conversation_id,
+            text: text.into(),
+            options: None,
+        })
     }
 
     fn send_request(&self, request: &Request) -> Result<Message, ErrorCode> {

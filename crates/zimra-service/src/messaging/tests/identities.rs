@@ -63,7 +63,10 @@ fn stored_results_match_their_golden_file() {
         ("create_post", CreatePost { text: text(), reply_to: Some(post_id) }.into()),
         ("set_following", SetFollowing { account_id, is_following: true }.into()),
         ("set_blocked", SetBlocked { account_id, is_blocked: false }.into()),
-        ("send_message", SendMessage { conversation_id: blocked_id, text: text() }.into()),
+        (
+            "send_message",
+            SendMessage { conversation_id: blocked_id, text: text(), options: None }.into(),
+        ),
         ("open_direct", CreateConversation { member_ids: vec![account_id], title: None }.into()),
         (
             "create_group",

@@ -35,7 +35,11 @@ fn late_call_does_not_override_the_refusal_of_a_suspension() {
         let (admin, user, conversation_id) = create_far_group(&cluster);
         let sequence = user.send_text(conversation_id, "kept").unwrap().sequence;
         let operations = [
-            ConversationRequest::SendMessage { conversation_id, text: "late".into() },
+            ConversationRequest::SendMessage {
+                conversation_id,
+                text: "late".into(),
+                options: None,
+            },
             ConversationRequest::DeleteMessage { conversation_id, sequence },
             ConversationRequest::RemoveMember { conversation_id, account_id: user.id },
         ];

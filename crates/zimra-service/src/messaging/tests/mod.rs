@@ -110,7 +110,11 @@ impl TestUser<'_> {
     }
 
     fn build_send(&self, conversation_id: ConversationId, text: &str) -> Request {
-        self.build_request(ConversationRequest::SendMessage { conversation_id, text: text.into() })
+        self.build_request(ConversationRequest::SendMessage {
+            conversation_id,
+            text: text.into(),
+            options: None,
+        })
     }
 
     pub(crate) fn send_text(

@@ -173,7 +173,11 @@ impl ModelConversation {
         let is_group = self.read_sequences.len() > 2;
         match random.random_range(0..if is_group { 12 } else { 7 }) {
             0..4 => (
-                ConversationRequest::SendMessage { conversation_id, text: text.clone() },
+                ConversationRequest::SendMessage {
+                    conversation_id,
+                    text: text.clone(),
+                    options: None,
+                },
                 self.send_text(actor, text),
             ),
             4..6 => (

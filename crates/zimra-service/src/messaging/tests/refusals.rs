@@ -65,7 +65,11 @@ fn search_for_an_archived_refusal_adds_no_round_trip_to_a_send_or_a_deletion() {
         cluster.execute_request(&request).unwrap();
         cluster.get_time().monotonic - start
     };
-    let build_send = || ConversationRequest::SendMessage { conversation_id, text: "hello".into() };
+    let build_send = || ConversationRequest::SendMessage {
+        conversation_id,
+        text: "hello".into(),
+        options: None,
+    };
     let measure_writes = |sequence| {
         (0..4 * 48).for_each(|_| cluster.advance_time(Duration::from_secs(900)));
         let deletion = ConversationRequest::DeleteMessage { conversation_id, sequence };
@@ -139,7 +143,8 @@ fn block_stops_messages_in_a_group_whose_home_is_a_third_cell() {
     }
     cluster.execute_request(&earlier_send).unwrap();
     assert_eq!(blocker.send_text(conversation_id, "hello"), Err(ErrorCode::Blocked));
-    let send = ConversationRequest::SendMessage { conversation_id, text: "hello".into() };
+    let send =
+        ConversationRequest::SendMessage { conversation_id, text: "hello".into(), options: None };
     check_repeated_refusals(sender, vec![(send, ErrorCode::Blocked)], || {
         blocker.set_blocked(sender, false)
     });

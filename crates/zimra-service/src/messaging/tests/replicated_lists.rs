@@ -133,7 +133,7 @@ fn build_random_write(
     let conversation_id = row.conversation_id;
     let sequence = row.last_sequence.saturating_sub(random.random_range(0..3));
     match random.random_range(0..14) {
-        0..5 => ConversationRequest::SendMessage { conversation_id, text }.into(),
+        0..5 => ConversationRequest::SendMessage { conversation_id, text, options: None }.into(),
         5..7 => ConversationRequest::DeleteMessage { conversation_id, sequence }.into(),
         7 => ConversationRequest::MarkRead { conversation_id, sequence }.into(),
         8..10 => ConversationRequest::SetTitle { conversation_id, title: text }.into(),

@@ -143,7 +143,11 @@ fn stranger_gets_not_found_for_every_request() {
         near.send_text(conversation_id, "private").unwrap();
         let (range, account_id) = (MessageRange::Newest, stranger.id);
         for request in [
-            ConversationRequest::SendMessage { conversation_id, text: "hello".into() },
+            ConversationRequest::SendMessage {
+                conversation_id,
+                text: "hello".into(),
+                options: None,
+            },
             ConversationRequest::ListMessages { conversation_id, range, limit: 1 },
             ConversationRequest::GetConversation { conversation_id },
             ConversationRequest::SetTitle { conversation_id, title: "Mine".into() },
