@@ -6,7 +6,7 @@
 //! | Thread | Job |
 //! |---|---|
 //! | `listener` | accepts sockets, and passes each to the service that it names |
-//! | `workers` | runs the links to other satellites, and all workers with their terminals while light |
+//! | `workers` | runs the links to other satellites, and while light also all workers with their terminals |
 //! | `worker-N` | runs worker `N` and possibly others, with their terminals, while the satellite is busy |
 //! | `terminals-N` | two threads that run the terminals of `worker-N`, while that is busy |
 //! | `wal` | commits the log batches of all workers together |

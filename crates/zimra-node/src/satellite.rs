@@ -21,7 +21,7 @@ use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
 use crate::links::{self, Links};
 use crate::mailbox::Mailbox;
-use crate::runner::{Components, Runner, RunnerMetrics};
+use crate::runner::{Components, Owner, Runner, RunnerMetrics, ThreadLoads};
 use crate::slots::StoredSlots;
 use crate::sync_progress::SyncProgress;
 use crate::threads::Threads;
@@ -64,6 +64,7 @@ pub(crate) struct Satellite {
     pub(crate) threads: Threads,
     pub(crate) lease_events: LeaseEvents,
     pub(crate) runner_metrics: RunnerMetrics,
+    pub(crate) thread_loads: ThreadLoads,
     is_draining: AtomicBool,
     is_disk_full: Arc<AtomicBool>,
     workers: Arc<[LazyComponent<worker::Message>]>,
@@ -144,6 +145,7 @@ impl Satellite {
             lease_events: LeaseEvents::default(),
             is_draining: AtomicBool::new(false),
             runner_metrics: RunnerMetrics::default(),
+            thread_loads: ThreadLoads::default(),
             slots_directory: data_directory.get_slots_directory(),
             links,
             admin: LazyComponent::new(),
@@ -199,10 +201,28 @@ impl Satellite {
     pub(crate) fn start_worker(self: &Arc<Self>, index: u8) -> &Mailbox<worker::Message> {
         let worker = &self.workers[usize::from(index)];
         worker.start.call_once(|| {
-            let components = self.create_worker(index, Vec::new()).into();
-            self.start_links().send_message(links::Message::Components(components));
+            let components = self.create_worker(index, Vec::new());
+            self.send_components(self.thread_loads.select_thread(), components);
         });
         &worker.mailbox
+    }
+
+    /// Moves `components` to the thread that runs `owner`.
+    pub(crate) fn send_components(self: &Arc<Self>, owner: Owner, components: Components) {
+        let components = Box::new(components);
+        match owner {
+            Owner::Links => self.start_links().send_message(links::Message::Components(components)),
+            Owner::Worker(index) => (self.workers[usize::from(index)].mailbox)
+                .send_message(worker::Message::Components(components)),
+        }
+    }
+
+    /// Returns whether `owner` has taken all its messages.
+    pub(crate) fn is_running(&self, owner: Owner) -> bool {
+        !match owner {
+            Owner::Links => self.links.mailbox.is_pending(),
+            Owner::Worker(index) => self.workers[usize::from(index)].mailbox.is_pending(),
+        }
     }
 
     /// Starts the thread of the links unless it is running, and returns their mailbox.

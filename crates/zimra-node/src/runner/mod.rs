@@ -3,12 +3,14 @@
 //! The components are the [`Links`], each [`Worker`], and each worker's [`Terminals`]. They exchange
 //! messages through mailboxes, so any of them can move to another thread between two turns.
 //!
-//! A light satellite runs all on one thread, where they share each wake-up, write and log sync. A
-//! busy thread gives half of its workers to a new one, with their terminals. That of a single worker
-//! gives each of its terminals a thread. A light thread returns its components, and ends.
+//! A light satellite runs all on one thread, where they share each wake-up, write and log sync. When
+//! that is busy, all workers leave it with their terminals, so that no frame waits for a worker's turn.
+//! A busy thread of workers gives half of them to a new one, and that of a single worker gives each of
+//! its terminals a thread. A light thread passes its components to one that has room, and ends.
 
 #[cfg(test)]
 mod tests;
+mod thread_loads;
 mod utilization;
 
 use std::sync::Arc;
@@ -21,9 +23,10 @@ use zimra_core::{CpuPressure, SlowdownMeter};
 use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_transport::read_monotonic_clock;
 
+pub(crate) use self::thread_loads::{Owner, ThreadLoads};
 use self::utilization::{Load, Sample, Utilization};
 use crate::event_loop::{EventLoop, WaitCounts};
-use crate::links::{self, Links};
+use crate::links::Links;
 use crate::process::read_thread_times;
 use crate::satellite::Satellite;
 use crate::terminals::Terminals;
@@ -43,6 +46,22 @@ pub(crate) struct Components {
 }
 
 impl Components {
+    /// Returns `None` for lone terminals.
+    fn get_owner(&self) -> Option<Owner> {
+        let first_worker = self.workers.first().map(|worker| Owner::Worker(worker.index));
+        self.links.as_ref().map(|_| Owner::Links).or(first_worker)
+    }
+
+    fn count_components(&self) -> (usize, usize) {
+        (self.workers.len(), self.terminals.len())
+    }
+
+    fn record_load(&self, thread_loads: &ThreadLoads, load: f64) {
+        if let Some(owner) = self.get_owner() {
+            thread_loads.record_load(owner, self.workers.iter().map(|it| it.index).collect(), load);
+        }
+    }
+
     /// Returns when the first of the pending mailboxes became pending.
     fn find_oldest_message(&self) -> Option<MonotonicTime> {
         (self.links.iter().filter_map(|it| it.mailbox.get_pending_time()))
@@ -102,34 +121,44 @@ impl Runner {
         satellite.runner_metrics.started_thread_count.fetch_add(1, Relaxed);
         let (lateness, _scope) =
             (satellite.threads.lateness.get_recorder(), MemoryPart::Connections.enter_scope());
-        let may_merge = components.links.is_none();
         self.adopt_components(components);
-        let mut utilization = self.create_utilization();
+        let mut utilization = self.reset_utilization();
         let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
-        loop {
+        let target = loop {
             if let Some(pressure) = self.poll_meter(&mut meter) {
                 stolen_share = pressure.stolen_share;
             }
+            let component_count = self.components.count_components();
+            // A light satellite does not wake up to measure its load.
+            let may_merge = self.components.links.is_none()
+                || satellite.runner_metrics.thread_count.load(Relaxed) > 1;
             if let Some(turn_lateness) =
                 self.run_turn(may_merge.then(|| utilization.poll_timeout()))?
             {
                 lateness.add_sample(turn_lateness);
+            }
+            if self.components.count_components() != component_count {
+                utilization = self.reset_utilization();
             }
             let now = read_monotonic_clock();
             if !utilization.is_sample_due(now) {
                 continue;
             }
             match utilization.record_sample(Sample::read_thread(now), stolen_share) {
-                Load::Busy => {
+                Some(Load::Busy) => {
                     self.split_thread();
-                    utilization = self.create_utilization();
+                    utilization = self.reset_utilization();
                 }
-                Load::Light if may_merge && self.is_every_worker_running() => break,
-                Load::Light | Load::Medium => {}
+                Some(Load::Mean(load)) => {
+                    if let Some(target) = self.select_merge_target(load) {
+                        break target;
+                    }
+                }
+                None => {}
             }
-        }
+        };
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
-        self.return_components();
+        satellite.send_components(target, self.components);
         Ok(())
     }
 
@@ -146,10 +175,10 @@ impl Runner {
         pressure
     }
 
-    fn create_utilization(&self) -> Utilization {
-        let merged_count = f64::from(self.satellite.cluster.worker_count.max(2)) + 1.0;
-        let merged_share = self.components.workers.len().max(1) as f64 / merged_count;
-        Utilization::new(merged_share, Sample::read_thread(read_monotonic_clock()))
+    /// Starts a new interval. Until it has ended, nothing merges into this thread.
+    fn reset_utilization(&self) -> Utilization {
+        self.components.record_load(&self.satellite.thread_loads, 1.0);
+        Utilization::new(Sample::read_thread(read_monotonic_clock()))
     }
 
     fn adopt_components(&mut self, Components { links, workers, terminals }: Components) {
@@ -167,7 +196,7 @@ impl Runner {
     /// Moves components to new threads. A process that is out of file descriptors keeps them here.
     fn split_thread(&mut self) {
         let Components { links, workers, terminals } = &mut self.components;
-        let moved_worker_count = (workers.len() + usize::from(links.is_some())) / 2;
+        let moved_worker_count = if links.is_some() { workers.len() } else { workers.len() / 2 };
         let new_thread_count = match (moved_worker_count, workers.len()) {
             (0, 0) => 0,
             (0, _) => terminals.len(),
@@ -189,20 +218,22 @@ impl Runner {
         }
     }
 
-    /// Returns whether the worker of lone terminals would adopt them. They must go on refusing the
-    /// requests for one that is blocked.
-    fn is_every_worker_running(&self) -> bool {
-        let Components { workers, terminals, .. } = &self.components;
-        !workers.is_empty() || terminals.iter().all(Terminals::is_worker_running)
-    }
-
-    /// Sends workers to the thread of the links, or lone terminals to the thread of their worker.
-    fn return_components(self) {
-        let components = Box::new(self.components);
-        match (&components.workers[..], &components.terminals[..]) {
-            ([], [terminals]) => (self.satellite.start_worker(terminals.worker_index))
-                .send_message(worker::Message::Components(components)),
-            _ => self.satellite.start_links().send_message(links::Message::Components(components)),
+    /// Publishes the thread's `load`. Returns the thread that takes its components, if any.
+    fn select_merge_target(&self, load: f64) -> Option<Owner> {
+        let Self { satellite, components, .. } = self;
+        components.record_load(&satellite.thread_loads, load);
+        match (components.get_owner(), &components.terminals[..]) {
+            (Some(owner @ Owner::Worker(_)), _) => {
+                satellite.thread_loads.merge_workers(owner, |it| satellite.is_running(it))
+            }
+            // Terminals must go on refusing the requests for a worker that is blocked.
+            (None, [Terminals { worker_index, .. }]) => {
+                let target = Owner::Worker(*worker_index);
+                let merge_terminals =
+                    || satellite.thread_loads.merge_terminals(*worker_index, load);
+                (satellite.is_running(target) && merge_terminals()).then_some(target)
+            }
+            _ => None,
         }
     }
 

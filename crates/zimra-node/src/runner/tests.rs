@@ -128,31 +128,38 @@ fn serve_client<T: Send>(runner: &mut Runner, run_client: impl FnOnce() -> T + S
     })
 }
 
-fn count_components(components: &Components) -> (usize, usize) {
-    (components.workers.len(), components.terminals.len())
-}
-
 #[test]
 fn workers_leave_with_their_connections_under_load_and_return_once_light() {
     let (_root, mut runner, connector) = start_satellite();
     let mut client = serve_client(&mut runner, || Client::connect(&connector));
     for _ in 0..2 {
-        assert_eq!(count_components(&runner.components), (2, 4));
+        assert_eq!(runner.components.count_components(), (2, 4));
         thread::scope(|scope| {
             let client = scope.spawn(|| client.exchange_pings(20_000));
             for _ in 0..5 {
                 runner.run_turn(Some(read_monotonic_clock() + Duration::from_millis(1))).unwrap();
             }
-            for expected_counts in [(1, 2), (0, 0)] {
-                runner.split_thread();
-                assert_eq!(count_components(&runner.components), expected_counts);
-            }
+            runner.split_thread();
+            assert_eq!(runner.components.count_components(), (0, 0));
             run_until(&mut runner, |_| client.is_finished());
         });
-        run_until(&mut runner, |components| count_components(components) == (2, 4));
+        run_until(&mut runner, |components| components.count_components() == (2, 4));
         serve_client(&mut runner, || client.exchange_pings(10));
     }
     assert_eq!(runner.satellite.runner_metrics.thread_count.load(Relaxed), 0);
+}
+
+#[test]
+fn thread_without_links_gives_away_half_of_its_workers_and_gets_them_back() {
+    let (_root, mut runner, connector) = start_satellite();
+    let mut client = serve_client(&mut runner, || Client::connect(&connector));
+    let _links = runner.components.links.take();
+    runner.split_thread();
+    assert_eq!(runner.components.count_components(), (1, 2));
+    runner.components.record_load(&runner.satellite.thread_loads, 0.0);
+    serve_client(&mut runner, || client.exchange_pings(10));
+    run_until(&mut runner, |components| components.count_components() == (2, 4));
+    serve_client(&mut runner, || client.exchange_pings(10));
 }
 
 #[test]
@@ -166,10 +173,11 @@ fn terminal_threads_refuse_requests_while_their_worker_is_blocked_and_return_to_
     let second_worker = runner.components.workers.pop();
     runner.split_thread();
     runner.components.workers.extend(second_worker);
-    assert_eq!(count_components(&runner.components), (2, 0));
+    assert_eq!(runner.components.count_components(), (2, 0));
+    runner.components.record_load(&runner.satellite.thread_loads, 0.0);
 
     client.expect_errors(100, ErrorCode::Unavailable);
     serve_client(&mut runner, || client.exchange_pings(10));
-    run_until(&mut runner, |components| count_components(components) == (2, 4));
+    run_until(&mut runner, |components| components.count_components() == (2, 4));
     serve_client(&mut runner, || client.exchange_pings(10));
 }

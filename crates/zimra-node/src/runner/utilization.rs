@@ -1,4 +1,4 @@
-//! [`Utilization`]: decides from a thread's CPU time whether it is to split or to merge.
+//! [`Utilization`]: derives a thread's load from its CPU time.
 //!
 //! Wall time would not do: on a saturated machine every thread would split, and so cost more.
 //! Stolen time counts as not having passed, because a thread could not have used it.
@@ -12,14 +12,13 @@ use zimra_protocol::MonotonicTime;
 const MAX_UTILIZATION: f64 = 0.6;
 /// The CPU time above that share for which a thread is busy. At full load it takes 12.5 ms.
 const MAX_EXCESS_CPU_TIME: Duration = Duration::from_millis(5);
-/// A thread is light if its mean utilization over this long is low.
+/// A thread merges by its mean load over this long.
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Load {
-    /// So low that the merged thread is not busy, even if all others merge too.
-    Light,
-    Medium,
+    /// Of the last interval, as a share of the CPU time that a thread may use.
+    Mean(f64),
     Busy,
 }
 
@@ -44,20 +43,17 @@ impl Sample {
 }
 
 pub(super) struct Utilization {
-    merged_share: f64,
     last_sample: Sample,
     interval_start: Sample,
     excess_cpu_time: Duration,
 }
 
 impl Utilization {
-    /// `merged_share` is this thread's share of the components that can merge into one thread.
-    pub(super) fn new(merged_share: f64, start: Sample) -> Self {
-        let excess_cpu_time = Duration::ZERO;
-        Self { merged_share, last_sample: start, interval_start: start, excess_cpu_time }
+    pub(super) fn new(start: Sample) -> Self {
+        Self { last_sample: start, interval_start: start, excess_cpu_time: Duration::ZERO }
     }
 
-    /// Returns when a sample can next show a light load.
+    /// Returns when a sample can next give a mean load.
     pub(super) fn poll_timeout(&self) -> MonotonicTime {
         self.interval_start.time + MERGE_INTERVAL
     }
@@ -69,19 +65,19 @@ impl Utilization {
     }
 
     /// `stolen_share` is the share of recent time that was stolen from the thread.
-    pub(super) fn record_sample(&mut self, sample: Sample, stolen_share: f32) -> Load {
+    pub(super) fn record_sample(&mut self, sample: Sample, stolen_share: f32) -> Option<Load> {
         let (used, allowed) = sample.measure_since(self.last_sample, stolen_share);
         self.last_sample = sample;
         self.excess_cpu_time = (self.excess_cpu_time + used).saturating_sub(allowed);
         if self.excess_cpu_time > MAX_EXCESS_CPU_TIME {
-            return Load::Busy;
+            return Some(Load::Busy);
         }
         if sample.time < self.poll_timeout() {
-            return Load::Medium;
+            return None;
         }
         let (used, allowed) = sample.measure_since(self.interval_start, stolen_share);
         self.interval_start = sample;
-        if used < allowed.mul_f64(self.merged_share) { Load::Light } else { Load::Medium }
+        Some(Load::Mean(used.div_duration_f64(allowed).min(1.0)))
     }
 }
 
@@ -89,7 +85,7 @@ impl Utilization {
 mod tests {
     use super::*;
 
-    /// Returns the first load that is not medium, and its time in ms, within 10 s of `percent` load.
+    /// Returns the first load, and its time in ms, at `percent` load.
     fn find_first_change(percent: u64) -> Option<(Load, u64)> {
         find_first_change_with_steal(percent, 0.0)
     }
@@ -99,27 +95,25 @@ mod tests {
             time: MonotonicTime(time_ms * 1000),
             cpu_time: Duration::from_micros(time_ms * percent * 10),
         };
-        let mut utilization = Utilization::new(0.2, create_sample(0));
+        let mut utilization = Utilization::new(create_sample(0));
         (1..10_000).find_map(|time_ms| {
             let sample =
                 Some(create_sample(time_ms)).filter(|it| utilization.is_sample_due(it.time))?;
-            Some((utilization.record_sample(sample, stolen_share), time_ms))
-                .filter(|it| it.0 != Load::Medium)
+            Some((utilization.record_sample(sample, stolen_share)?, time_ms))
         })
     }
 
     #[test]
-    fn thread_splits_within_milliseconds_and_merges_only_if_the_merged_thread_is_not_busy() {
+    fn thread_splits_within_milliseconds_and_else_has_a_mean_load_after_a_second() {
         assert_eq!(find_first_change(100), Some((Load::Busy, 13)));
         assert_eq!(find_first_change(63), Some((Load::Busy, 167)));
-        assert_eq!(find_first_change(59), None);
-        assert_eq!(find_first_change(13), None);
-        assert_eq!(find_first_change(11), Some((Load::Light, 1000)));
+        assert_eq!(find_first_change(59), Some((Load::Mean(59.0 / 60.0), 1000)));
+        assert_eq!(find_first_change(15), Some((Load::Mean(0.25), 1000)));
     }
 
     #[test]
     fn thread_that_uses_all_time_that_is_not_stolen_splits() {
         assert_eq!(find_first_change_with_steal(58, 0.4).map(|it| it.0), Some(Load::Busy));
-        assert_eq!(find_first_change_with_steal(30, 0.4), None);
+        assert_eq!(find_first_change_with_steal(15, 0.5), Some((Load::Mean(0.5), 1000)));
     }
 }

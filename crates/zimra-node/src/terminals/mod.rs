@@ -54,11 +54,6 @@ impl Terminals {
         self.inbox.poll_timeout()
     }
 
-    /// Returns whether the worker has taken all its messages.
-    pub(crate) fn is_worker_running(&self) -> bool {
-        !self.worker_mailbox.is_pending()
-    }
-
     /// Passes the received events to the worker.
     pub(crate) fn forward_input(&mut self) {
         let events = Vec::from_iter(self.endpoint.drain_events());
