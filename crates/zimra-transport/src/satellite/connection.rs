@@ -66,6 +66,10 @@ pub(super) struct Connection {
     /// The part of the socket's input for which `input_arrived_by` holds, if that was measured.
     pub(super) timed_input_bytes: usize,
     pub(super) is_queued_for_write: bool,
+    /// The requests of a terminal that have no response yet.
+    pub(super) unanswered_request_count: u32,
+    /// When the output is due, if it has only events that wait for a reply.
+    pub(super) deferred_until: Option<MonotonicTime>,
     /// Whether the socket took no more output, and has not reported being writable since.
     pub(super) is_write_blocked: bool,
     /// Whether the socket reported its end, which only a read after the last data returns.
@@ -88,6 +92,8 @@ impl Connection {
             input_arrived_by: MonotonicTime(0),
             timed_input_bytes: 0,
             is_queued_for_write: false,
+            unanswered_request_count: 0,
+            deferred_until: None,
             is_write_blocked: false,
             is_hung_up: false,
             idle_interval_count: 0,
@@ -109,6 +115,7 @@ impl Connection {
         id: ConnectionId,
         writable: &mut VecDeque<ConnectionId>,
     ) {
+        self.deferred_until = None;
         if !self.is_write_blocked && !std::mem::replace(&mut self.is_queued_for_write, true) {
             writable.push_back(id);
         }
@@ -128,7 +135,14 @@ impl Connection {
             let Some(frame) = take_frame(&mut input, self.get_frame_limit_bytes())? else { break };
             decoded_bytes = self.stream.input.len() - input.len();
             match &mut self.state {
-                State::Terminal(_) => received.push(Received::TerminalFrame(codec::decode(frame)?)),
+                State::Terminal(_) => {
+                    let frame = codec::decode(frame)?;
+                    if let ClientFrame::Request { .. } = frame {
+                        self.unanswered_request_count =
+                            self.unanswered_request_count.saturating_add(1);
+                    }
+                    received.push(Received::TerminalFrame(frame));
+                }
                 State::Admin => received.push(Received::AdminFrame(codec::decode(frame)?)),
                 State::Peer(peer, reassembler) => {
                     received

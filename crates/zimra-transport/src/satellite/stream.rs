@@ -65,6 +65,11 @@ impl Stream {
         self.output.len() - self.encrypted_bytes
     }
 
+    /// Returns whether TLS has records of its own to send.
+    pub(super) fn has_tls_output(&self) -> bool {
+        self.tls.wants_write()
+    }
+
     /// Reads once through `scratch`, appends the plaintext to `input`, and returns the number of
     /// bytes read. If that is less than the length of `scratch`, the socket has no more data.
     pub(super) fn read_input(&mut self, scratch: &mut [u8]) -> Result<usize, TransportError> {

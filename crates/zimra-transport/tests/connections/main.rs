@@ -1,6 +1,7 @@
 //! Connections to and between satellites, over real sockets on loopback.
 
 mod authentication;
+mod deferred_events;
 mod ground;
 mod harness;
 mod peers;

@@ -1,5 +1,6 @@
 //! [`Endpoint`]: a set of connections of one service.
 
+mod deferred_events;
 mod gossip;
 mod lifecycle;
 mod receive;
@@ -95,6 +96,8 @@ pub struct Endpoint {
     readable: ReadQueues,
     /// Connections with output that their socket may take.
     writable: VecDeque<ConnectionId>,
+    /// The terminals whose events wait for a reply, each with its deadline, oldest first.
+    deferrals: VecDeque<(MonotonicTime, ConnectionId)>,
     /// The frames for peers since the last flush.
     new_frames: Bundles,
     delay_queue: DelayQueue,
@@ -127,6 +130,7 @@ impl Endpoint {
             timeout: None,
             readable: ReadQueues::default(),
             writable: VecDeque::new(),
+            deferrals: VecDeque::new(),
             new_frames: Bundles::default(),
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,

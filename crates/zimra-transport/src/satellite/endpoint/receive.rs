@@ -94,6 +94,7 @@ impl Endpoint {
         }
         let ReadQueues { handshakes, clients, backlog_time, .. } = &mut self.readable;
         *backlog_time = (handshakes.len() + clients.len() > 0).then_some(self.now.monotonic);
+        self.release_deferred_events();
         if self.timeout.is_some_and(|timeout| timeout <= self.now.monotonic) {
             while let Some(frame) = self.delay_queue.pop_frame(self.now) {
                 self.deliver_frame(frame);
@@ -116,7 +117,10 @@ impl Endpoint {
     }
 
     pub(in crate::satellite) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        if self.is_idle() { self.timeout } else { Some(self.now.monotonic) }
+        match self.is_idle() {
+            true => self.timeout.into_iter().chain(self.get_deferral_timeout()).min(),
+            false => Some(self.now.monotonic),
+        }
     }
 
     pub(in crate::satellite) fn prefetch_connection(&self, id: ConnectionId) {
@@ -177,7 +181,9 @@ impl Endpoint {
         self.metrics.get_traffic(connection).received_bytes += byte_count as u64;
         connection.idle_interval_count = 0;
         // TLS or the hello may need an answer. Flushing nothing makes no system call.
-        connection.queue_for_write(id, &mut self.writable);
+        if !matches!(connection.state, State::Terminal(_)) || connection.stream.has_tls_output() {
+            connection.queue_for_write(id, &mut self.writable);
+        }
         let has_remote_finished = connection.stream.has_remote_finished;
 
         let mut received = mem::take(&mut self.received);

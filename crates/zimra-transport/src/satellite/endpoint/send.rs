@@ -34,20 +34,40 @@ pub(super) struct ClientOutput {
 }
 
 impl Endpoint {
-    /// Like [`Self::send_to_client`], but removes a receipt, which reveals a cell, unless the
-    /// terminal has the admin credential.
+    /// Like [`Self::send_to_client`], but events may wait for the next reply. It removes a receipt,
+    /// which reveals a cell, unless the terminal has the admin credential.
     pub fn send_to_terminal(&mut self, id: ConnectionId, frame: &mut ServerFrame) {
-        if let ServerFrame::Response { result: Ok(response), .. } = frame
-            && let Response::Post(_, receipt) | Response::Message(_, receipt) = response
-            && !self.connections.get(&id).is_some_and(|connection| connection.is_admin)
-        {
-            *receipt = None;
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let ServerFrame::Response { result, .. } = frame {
+            connection.unanswered_request_count =
+                connection.unanswered_request_count.saturating_sub(1);
+            if let Ok(Response::Post(_, receipt) | Response::Message(_, receipt)) = result
+                && !connection.is_admin
+            {
+                *receipt = None;
+            }
         }
-        self.send_to_client(id, frame);
+        self.append_client_frame(id, frame);
+        // An application waits for the first frame of a stream.
+        if !(matches!(frame, ServerFrame::Events { account_id: None, .. }) && self.defer_events(id))
+        {
+            self.queue_for_write(id);
+        }
     }
 
     /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
+        self.append_client_frame(id, frame);
+        self.queue_for_write(id);
+    }
+
+    fn queue_for_write(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.queue_for_write(id, &mut self.writable);
+        }
+    }
+
+    fn append_client_frame(&mut self, id: ConnectionId, frame: &impl Serialize) {
         if let Some(previous) = self.client_output.last_client.replace(id)
             && previous != id
             && self.client_output.size_bytes >= EARLY_WRITE_THRESHOLD_BYTES
@@ -60,7 +80,6 @@ impl Endpoint {
             tracing::error!(%error, "cannot send a reply");
             return self.close_connection(id, &error);
         }
-        connection.queue_for_write(id, &mut self.writable);
         let (unsent_bytes, is_blocked) =
             (connection.stream.count_unsent_bytes(), connection.is_write_blocked);
         self.client_output.size_bytes += unsent_bytes - previous_bytes;
@@ -95,6 +114,7 @@ impl Endpoint {
             }
         });
         self.new_frames = new_frames;
+        self.release_deferred_events();
         for _ in 0..self.writable.len() {
             let Some(id) = self.writable.pop_front() else { break };
             if let Err(error) = self.write_connection(id) {
@@ -112,7 +132,8 @@ impl Endpoint {
         };
         // The connection stays queued for the flush, which meets any error again and handles it.
         let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
-        if !connection.is_write_blocked
+        if connection.is_queued_for_write
+            && !connection.is_write_blocked
             && connection.stream.flush_output(sent_bytes).is_ok()
             && next.stream.output.is_empty()
         {
