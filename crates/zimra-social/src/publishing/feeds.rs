@@ -66,9 +66,15 @@ impl Feeds {
         self.feeds.get(index).unwrap_or_else(|| &EMPTY_FEED)
     }
 
-    /// Lists the feeds that receive the posts of `author`, including the author's own.
+    /// Lists the feeds that receive the posts of `author`, including the author's own. It reads no
+    /// feed, and so may list a few others, which a delivery skips.
     pub fn list_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
-        self.followers.list_followers(author)
+        self.followers.list_candidates(author)
+    }
+
+    /// Returns the exact number of feeds that receive the posts of `author`.
+    pub(super) fn count_followers(&self, author: AccountKey) -> usize {
+        self.followers.count_followers(author, |follower| get_author(&self.feeds, follower))
     }
 
     pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
@@ -99,7 +105,8 @@ impl Feeds {
             return false;
         }
         let backfill = feed.activate_source(author, head, former_entries);
-        self.followers.extend([(author, Follower { index, slot: backfill.slot })].into_iter());
+        let follows = [(author, Follower { index, slot: backfill.slot })];
+        self.followers.extend(follows.into_iter(), |follower| get_author(&self.feeds, follower));
         if former_entries == FormerEntries::ReplaceAndRecord {
             histories.record_backfill(index, backfill);
         }
@@ -138,10 +145,16 @@ impl Feeds {
     /// Stores `feed` in place of the empty feed of the account `index`.
     pub(super) fn insert_feed(&mut self, index: u32, mut feed: Feed) {
         feed.restore_removal_count();
-        let sources = feed.list_active_sources();
-        self.followers.extend(sources.map(|(slot, it)| (it.author, Follower { index, slot })));
         *self.feeds.get_or_default(index) = feed;
+        let sources = self.feeds.get(index).expect("index was inserted").list_active_sources();
+        let follows = sources.map(|(slot, source)| (source.author, Follower { index, slot }));
+        self.followers.extend(follows, |follower| get_author(&self.feeds, follower));
     }
+}
+
+/// Returns the author of an edge of the follower index.
+fn get_author(feeds: &DenseTable<Feed>, follower: Follower) -> AccountKey {
+    feeds.get(follower.index).expect("every edge has a feed").get_source(follower.slot).author
 }
 
 /// An entry is one feed. The first is preceded by the size of the index, so that loading splits no
@@ -189,15 +202,26 @@ pub(super) fn expand_heads(
 ) {
     let publishing = &mut state.publishing;
     publishing.feeds.followers.prefetch_followers(heads.iter().map(|&(author, _)| author));
-    let mut deliveries = Vec::new();
+    // The deliveries from `exact_count` on may include followers of other authors. Those differ
+    // between replicas, so they are removed before they can make a head exceed a limit.
+    let (mut deliveries, mut exact_count) = (Vec::new(), 0);
+    let get_limit = |count: usize| (count + MAX_INLINE_FOLLOWERS).min(MAX_INLINE_DELIVERIES);
     for &(author, ref head) in heads {
-        let previous_count = deliveries.len();
-        let followers = publishing.feeds.list_followers(author).take(MAX_INLINE_FOLLOWERS + 1);
-        deliveries.extend(followers.map(|follower| (follower, author, head)));
-        if deliveries.len() > (previous_count + MAX_INLINE_FOLLOWERS).min(MAX_INLINE_DELIVERIES) {
-            deliveries.truncate(previous_count);
+        let (feeds, previous_count) = (&publishing.feeds, deliveries.len());
+        let list_deliveries = || feeds.list_followers(author).map(|it| (it, author, head));
+        deliveries.extend(list_deliveries().take(MAX_INLINE_FOLLOWERS + 1));
+        if deliveries.len() <= get_limit(previous_count) {
+            continue;
+        }
+        deliveries.truncate(previous_count);
+        let is_exact = |it: &(_, AccountKey, _)| get_author(&feeds.feeds, it.0) == it.1;
+        deliveries.extract_if(exact_count.., |it| !is_exact(it)).for_each(drop);
+        if deliveries.len() + feeds.count_followers(author) <= get_limit(deliveries.len()) {
+            deliveries.extend(list_deliveries().filter(is_exact));
+        } else {
             defer_expansion(publishing, author, head, effects);
         }
+        exact_count = deliveries.len();
     }
     deliver_heads(state, &deliveries);
 }
@@ -221,5 +245,41 @@ pub(super) fn finish_expansion(publishing: &mut Publishing, command: FinishExpan
     let pending = publishing.pending_expansions.get(&command.author);
     if pending.is_some_and(|pending| pending.version == command.version) {
         publishing.pending_expansions.remove(&command.author);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::CellId;
+
+    use super::*;
+
+    #[test]
+    fn followers_of_other_authors_do_not_defer_a_head() {
+        let (mut state, head) = (CellState::from_cell(CellId(1)), AuthorHead::default());
+        let to_author = |index| AccountKey { cell: CellId(2), index };
+        let follow_author = |state: &mut CellState, index, author| {
+            let (feeds, histories) = (&mut state.publishing.feeds, &mut state.follow_histories);
+            feeds.activate_source(index, author, &head, FormerEntries::Replace, histories);
+        };
+        let follower_count = MAX_INLINE_FOLLOWERS as u32;
+        let authors =
+            Vec::from_iter((0..=(MAX_INLINE_DELIVERIES as u32 / follower_count)).map(to_author));
+        for &author in &authors {
+            (0..follower_count).for_each(|index| follow_author(&mut state, index, author));
+        }
+        let mut others = (authors.len() as u32..).map(to_author);
+        let other = others.find(|&it| state.publishing.feeds.list_followers(it).next().is_some());
+        follow_author(&mut state, follower_count, other.unwrap());
+        assert!(state.publishing.feeds.list_followers(other.unwrap()).count() > 1);
+        assert_eq!(state.publishing.feeds.count_followers(other.unwrap()), 1);
+
+        let posted = AuthorHead { sequence: 1, ..head.clone() };
+        let heads = Vec::from_iter(authors.iter().map(|&author| (author, posted.clone())));
+        expand_heads(&mut state, &heads, &mut Effects::new());
+        let deferred = state.publishing.pending_expansions.iter().map(|(author, _)| author);
+        assert!(deferred.eq(authors.last()));
+        let get_boundary = |index| state.publishing.feeds.get_feed(index).get_newest_boundary();
+        assert_eq!([0, follower_count].map(get_boundary), [authors.len() as u64 - 1, 0]);
     }
 }

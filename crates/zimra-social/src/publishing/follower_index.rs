@@ -3,20 +3,27 @@
 //! The index is derived from the feeds, so a checkpoint omits it and every new replica rebuilds
 //! it. That makes insertion its most frequent operation. It is therefore a linear hash table of
 //! large unsorted buckets: an insertion is one append, and growth splits one bucket at a time.
+//!
+//! An edge has only a fingerprint of its author, because the follower's feed has the whole key. So a
+//! lookup returns *candidates*: all followers, and on average a tenth of one follower of another author.
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use zimra_protocol::AccountKey;
 use zimra_protocol::hash::GOLDEN_RATIO_MULTIPLIER;
-use zimra_protocol::{AccountKey, CellId};
 
 use crate::prefetch::{PrefetchBatch, prefetch_range, prefetch_value, prefetch_values};
+use crate::table::reserve_size_class;
 
 const MEAN_BUCKET_LENGTH: usize = 96;
 /// Bounds what a damaged checkpoint can allocate.
 const MAX_INITIAL_BUCKETS: usize = 1 << 19;
-const SLOT_BITS: u32 = 14;
-/// The slot bits that share a word with the cell; the rest share one with the account index.
-const SLOT_HIGH_BITS: u32 = u32::BITS - CellId::BIT_COUNT;
-const SLOT_LOW_BITS: u32 = SLOT_BITS - SLOT_HIGH_BITS;
+/// The followers in a longer bucket are counted as they change, so that a count reads no feed.
+const MAX_UNCOUNTED_BUCKET_LENGTH: usize = 512;
+const FINGERPRINT_BITS: u32 = 10;
+const MIN_SLOT_BITS: u8 = 8;
+const MIN_EDGE_BYTES: u8 = 4;
+const WORD_BYTES: usize = size_of::<u64>();
 
 /// An account of this cell that follows an author.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,38 +34,110 @@ pub struct Follower {
     pub slot: u16,
 }
 
-/// An author and a follower in 12 bytes, which leaves 28 bits for the follower's index.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Returns the author that an edge of the index follows.
+pub(super) trait GetAuthor: Fn(Follower) -> AccountKey + Copy {}
+
+impl<F: Fn(Follower) -> AccountKey + Copy> GetAuthor for F {}
+
+#[derive(Clone, Copy)]
 struct Edge {
-    author_index: u32,
-    cell_and_slot: u32,
-    follower_and_slot: u32,
+    fingerprint: u16,
+    follower: Follower,
 }
 
 impl Edge {
     fn new(author: AccountKey, follower: Follower) -> Self {
-        let slot = u32::from(follower.slot);
-        Self {
-            author_index: author.index,
-            cell_and_slot: author.cell.0 << SLOT_HIGH_BITS | slot >> SLOT_LOW_BITS,
-            follower_and_slot: follower.index << SLOT_LOW_BITS | (slot % (1 << SLOT_LOW_BITS)),
+        Self { fingerprint: compute_fingerprint(author), follower }
+    }
+
+    fn to_bits(self, slot_bits: u8) -> u64 {
+        let Follower { index, slot } = self.follower;
+        (u64::from(index) << slot_bits | u64::from(slot)) << FINGERPRINT_BITS
+            | u64::from(self.fingerprint)
+    }
+
+    #[inline]
+    fn from_bytes(bytes: &[u8], slot_bits: u8) -> Self {
+        let bits = bytes.iter().rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        let follower_bits = bits >> FINGERPRINT_BITS;
+        let slot = (follower_bits % (1 << slot_bits)) as u16;
+        let follower = Follower { index: (follower_bits >> slot_bits) as u32, slot };
+        Self { fingerprint: read_fingerprint(bytes), follower }
+    }
+}
+
+/// Edges of one width, which is that of the widest.
+#[derive(Clone)]
+struct Bucket {
+    bytes: Vec<u8>,
+    edge_bytes: u8,
+    slot_bits: u8,
+    /// Whether `FollowerIndex::counts` has all authors of this bucket.
+    is_counted: bool,
+}
+
+impl Bucket {
+    const EMPTY: Self = Self {
+        bytes: Vec::new(),
+        edge_bytes: MIN_EDGE_BYTES,
+        slot_bits: MIN_SLOT_BITS,
+        is_counted: false,
+    };
+
+    fn list_edges(&self) -> impl Iterator<Item = Edge> {
+        let edges = self.bytes.chunks_exact(self.edge_bytes.into());
+        edges.map(|bytes| Edge::from_bytes(bytes, self.slot_bits))
+    }
+
+    /// Lists the followers with the fingerprint of `author`, each with the index of its edge.
+    #[inline]
+    fn list_candidates(&self, author: AccountKey) -> impl Iterator<Item = (usize, Follower)> {
+        let fingerprint = compute_fingerprint(author);
+        (self.bytes.chunks_exact(self.edge_bytes.into()).enumerate())
+            .filter(move |(_, bytes)| read_fingerprint(bytes) == fingerprint)
+            .map(|(index, bytes)| (index, Edge::from_bytes(bytes, self.slot_bits).follower))
+    }
+
+    #[inline]
+    fn push_edge(&mut self, edge: Edge) {
+        let (bits, edge_bytes) = (edge.to_bits(self.slot_bits), usize::from(self.edge_bytes));
+        if u32::from(edge.follower.slot) >> self.slot_bits != 0
+            || measure_bytes(bits) > self.edge_bytes
+        {
+            return self.push_wider_edge(edge);
         }
+        // A copy of a whole word needs no call.
+        let length = self.bytes.len();
+        let min_bytes = (length + WORD_BYTES).max(MEAN_BUCKET_LENGTH / 2 * edge_bytes);
+        reserve_size_class(&mut self.bytes, min_bytes);
+        self.bytes.extend_from_slice(&bits.to_le_bytes());
+        self.bytes.truncate(length + edge_bytes);
     }
 
-    fn get_author(self) -> AccountKey {
-        AccountKey { cell: CellId(self.cell_and_slot >> SLOT_HIGH_BITS), index: self.author_index }
+    #[cold]
+    fn push_wider_edge(&mut self, edge: Edge) {
+        let edges = Vec::from_iter(self.list_edges().chain([edge]));
+        let slot_bits = (u16::BITS - edge.follower.slot.leading_zeros()) as u8;
+        self.slot_bits = self.slot_bits.max(slot_bits);
+        let union = edges.iter().fold(0, |union, edge| union | edge.to_bits(self.slot_bits));
+        self.edge_bytes = self.edge_bytes.max(measure_bytes(union));
+        self.bytes.clear();
+        edges.into_iter().for_each(|edge| self.push_edge(edge));
     }
 
-    fn get_follower(self) -> Follower {
-        let slot_high = self.cell_and_slot % (1 << SLOT_HIGH_BITS);
-        let slot = slot_high << SLOT_LOW_BITS | (self.follower_and_slot % (1 << SLOT_LOW_BITS));
-        Follower { index: self.follower_and_slot >> SLOT_LOW_BITS, slot: slot as u16 }
+    fn swap_remove_edge(&mut self, index: usize) {
+        let edge_bytes = usize::from(self.edge_bytes);
+        let last_offset = self.bytes.len() - edge_bytes;
+        self.bytes.copy_within(last_offset.., index * edge_bytes);
+        self.bytes.truncate(last_offset);
     }
 }
 
 pub(super) struct FollowerIndex {
-    buckets: Vec<Vec<Edge>>,
+    buckets: Vec<Bucket>,
     edge_count: usize,
+    /// The number of followers of each author in a bucket that `is_counted`.
+    counts: FxHashMap<AccountKey, usize>,
 }
 
 impl Default for FollowerIndex {
@@ -71,7 +150,8 @@ impl FollowerIndex {
     /// Returns an index that takes `edge_count` follows without splitting a bucket.
     pub(super) fn with_capacity(edge_count: usize) -> Self {
         let bucket_count = (edge_count / MEAN_BUCKET_LENGTH + 1).min(MAX_INITIAL_BUCKETS);
-        Self { buckets: vec![Vec::new(); bucket_count], edge_count: 0 }
+        let buckets = vec![Bucket::EMPTY; bucket_count];
+        Self { buckets, edge_count: 0, counts: FxHashMap::default() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -79,83 +159,117 @@ impl FollowerIndex {
     }
 
     /// Inserts `follows`, with the cache misses of each batch overlapping.
-    pub(super) fn extend(&mut self, mut follows: impl Iterator<Item = (AccountKey, Follower)>) {
+    pub(super) fn extend(
+        &mut self,
+        mut follows: impl Iterator<Item = (AccountKey, Follower)>,
+        get_author: impl GetAuthor,
+    ) {
         let mut batch = PrefetchBatch::new();
         loop {
             batch.extend(follows.by_ref().take(batch.inline_size()).map(|(author, follower)| {
                 let index = select_bucket(author, self.buckets.len());
                 prefetch_value(&self.buckets[index]);
-                (index, Edge::new(author, follower))
+                (index, author, follower)
             }));
             if batch.is_empty() {
                 return;
             }
-            for &(index, _) in &batch {
-                prefetch_range(self.buckets[index].as_ptr_range().end.cast(), size_of::<Edge>());
+            for &(index, ..) in &batch {
+                prefetch_range(self.buckets[index].bytes.as_ptr_range().end, WORD_BYTES);
             }
             self.edge_count += batch.len();
-            for (index, edge) in batch.drain(..) {
+            for (index, author, follower) in batch.drain(..) {
                 let bucket = &mut self.buckets[index];
-                if bucket.len() == bucket.capacity() {
-                    bucket.reserve_exact(compute_capacity(bucket.len()) - bucket.len());
+                bucket.push_edge(Edge::new(author, follower));
+                let max_bytes = MAX_UNCOUNTED_BUCKET_LENGTH * usize::from(bucket.edge_bytes);
+                if bucket.is_counted {
+                    *self.counts.entry(author).or_default() += 1;
+                } else if bucket.bytes.len() > max_bytes {
+                    bucket.is_counted = true;
+                    for edge in bucket.list_edges() {
+                        *self.counts.entry(get_author(edge.follower)).or_default() += 1;
+                    }
                 }
-                bucket.push(edge);
             }
             while self.edge_count > self.buckets.len() * MEAN_BUCKET_LENGTH {
-                self.split_bucket();
+                self.split_bucket(get_author);
             }
         }
     }
 
     pub(super) fn remove(&mut self, author: AccountKey, follower: Follower) {
         let index = select_bucket(author, self.buckets.len());
-        let (bucket, removed) = (&mut self.buckets[index], Edge::new(author, follower));
-        if let Some(index) = bucket.iter().position(|&edge| edge == removed) {
-            bucket.swap_remove(index);
-            self.edge_count -= 1;
+        let bucket = &mut self.buckets[index];
+        let found = bucket.list_candidates(author).find(|&(_, other)| other == follower);
+        let Some((index, _)) = found else { return };
+        bucket.swap_remove_edge(index);
+        self.edge_count -= 1;
+        if let Some(count @ 2..) = self.counts.remove(&author) {
+            self.counts.insert(author, count - 1);
         }
     }
 
-    /// Returns the followers of `author` in an order that differs between replicas.
-    pub(super) fn list_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
-        self.buckets[select_bucket(author, self.buckets.len())]
-            .iter()
-            .filter(move |edge| edge.author_index == author.index && edge.get_author() == author)
-            .map(|edge| edge.get_follower())
+    /// Lists the candidates for `author`, each once, in an order that differs between replicas.
+    #[inline]
+    pub(super) fn list_candidates(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
+        self.get_bucket(author).list_candidates(author).map(|(_, follower)| follower)
+    }
+
+    pub(super) fn count_followers(&self, author: AccountKey, get_author: impl GetAuthor) -> usize {
+        if self.get_bucket(author).is_counted {
+            return self.counts.get(&author).copied().unwrap_or(0);
+        }
+        self.list_candidates(author).filter(|&follower| get_author(follower) == author).count()
     }
 
     /// Starts loading the buckets of `authors` into the processor's cache.
     pub(super) fn prefetch_followers(&self, authors: impl Iterator<Item = AccountKey>) {
-        let buckets = authors.map(|it| &self.buckets[select_bucket(it, self.buckets.len())]);
-        for bucket in prefetch_values(buckets) {
-            prefetch_value(bucket.as_slice());
+        for bucket in prefetch_values(authors.map(|author| self.get_bucket(author))) {
+            prefetch_value(bucket.bytes.as_slice());
         }
     }
 
-    fn split_bucket(&mut self) {
+    fn get_bucket(&self, author: AccountKey) -> &Bucket {
+        &self.buckets[select_bucket(author, self.buckets.len())]
+    }
+
+    fn split_bucket(&mut self, get_author: impl GetAuthor) {
         let new_index = self.buckets.len();
         let bucket = &mut self.buckets[new_index - (1 << new_index.ilog2())];
-        let mut moved: Vec<_> = bucket
-            .extract_if(.., |edge| select_bucket(edge.get_author(), new_index + 1) == new_index)
-            .collect();
-        bucket.shrink_to_fit();
-        moved.shrink_to_fit();
+        let mut halves = [(); 2].map(|()| Bucket { bytes: Vec::new(), ..*bucket });
+        for edge in bucket.list_edges() {
+            let is_moved = select_bucket(get_author(edge.follower), new_index + 1) == new_index;
+            halves[usize::from(is_moved)].push_edge(edge);
+        }
+        let [kept, moved] = halves;
+        *bucket = kept;
+        reserve_size_class(&mut self.buckets, new_index + 1);
         self.buckets.push(moved);
     }
 }
 
-/// Returns the capacity for a full bucket of `length` edges. It fills the allocator's next size class,
-/// of which there are four for each power of two.
-fn compute_capacity(length: usize) -> usize {
-    let size_bytes = (length + 1).max(MEAN_BUCKET_LENGTH / 2) * size_of::<Edge>();
-    size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2)) / size_of::<Edge>()
+fn measure_bytes(bits: u64) -> u8 {
+    (u64::BITS - bits.leading_zeros()).div_ceil(8) as u8
+}
+
+#[inline]
+fn read_fingerprint(edge: &[u8]) -> u16 {
+    u16::from_le_bytes([edge[0], edge[1]]) % (1 << FINGERPRINT_BITS)
+}
+
+/// The lowest bits select the bucket, and the highest are the fingerprint.
+fn hash_author(author: AccountKey) -> u64 {
+    let product = u128::from(author.to_bits()) * u128::from(GOLDEN_RATIO_MULTIPLIER);
+    (product >> 64 ^ product) as u64
+}
+
+fn compute_fingerprint(author: AccountKey) -> u16 {
+    (hash_author(author) >> (u64::BITS - FINGERPRINT_BITS)) as u16
 }
 
 fn select_bucket(author: AccountKey, bucket_count: usize) -> usize {
-    let product = u128::from(author.to_bits()) * u128::from(GOLDEN_RATIO_MULTIPLIER);
-    let hash = (product >> 64 ^ product) as usize;
     let capacity = bucket_count.next_power_of_two();
-    let index = hash & (capacity - 1);
+    let index = hash_author(author) as usize & (capacity - 1);
     if index < bucket_count { index } else { index - capacity / 2 }
 }
 
@@ -165,35 +279,45 @@ mod tests {
 
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
+    use zimra_protocol::CellId;
 
     use super::*;
 
     #[test]
     fn followers_survive_splits_and_removals() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut index = FollowerIndex::default();
+        let (mut index, mut authors) = (FollowerIndex::default(), BTreeMap::new());
         let mut expected = BTreeMap::<_, BTreeSet<_>>::new();
-        for _ in 0..20_000 {
+        for step in 0..40_000 {
             let cell = CellId((1 << CellId::BIT_COUNT) - random.random_range(1..10));
-            let author = AccountKey { cell, index: random.random_range(0..100) };
+            let index_count = if random.random_bool(0.3) { 1 } else { 1000 };
+            let author = AccountKey { cell, index: random.random_range(0..index_count) };
             let followers = expected.entry(author).or_default();
             if random.random_bool(0.2)
                 && let Some(follower) = followers.pop_first()
             {
                 index.remove(author, follower);
+                authors.remove(&follower);
             }
+            // Both fields widen with the steps, until they have all bits.
             let follower = Follower {
-                index: random.random_range(0..1 << 28),
-                slot: random.random_range(0..1 << SLOT_BITS),
+                index: random.random::<u32>() >> 22_u32.saturating_sub(step / 1500),
+                slot: random.random::<u16>() >> 10_u32.saturating_sub(step / 3000),
             };
-            followers.insert(follower);
-            index.extend([(author, follower)].into_iter());
+            if *authors.entry(follower).or_insert(author) == author && followers.insert(follower) {
+                index.extend([(author, follower)].into_iter(), |it| authors[&it]);
+            }
         }
-        assert!(index.buckets.len() > 100);
+        assert!(index.buckets.len() > 100 && index.buckets.iter().any(|it| it.is_counted));
+        let (author_count, mut foreign_count) = (expected.len(), 0);
         for (author, followers) in expected {
-            let mut actual: Vec<_> = index.list_followers(author).collect();
+            let (mut actual, foreign): (Vec<_>, Vec<_>) =
+                index.list_candidates(author).partition(|it| authors[it] == author);
             actual.sort();
+            assert_eq!(index.count_followers(author, |it| authors[&it]), followers.len());
             assert_eq!(actual, Vec::from_iter(followers));
+            foreign_count += foreign.len();
         }
+        assert!(foreign_count < author_count / 2, "{foreign_count} of {author_count}");
     }
 }

@@ -107,9 +107,10 @@ pub(super) fn count_followers(
     author: AccountKey,
     head_version: u64,
 ) -> FollowerCount {
-    let cell = state.cell;
-    let followers = state.publishing.feeds.list_followers(author);
-    let count = followers.filter(|other| AccountKey { cell, index: other.index } != author).count();
+    let (cell, feeds) = (state.cell, &state.publishing.feeds);
+    let has_own_source =
+        author.cell == cell && feeds.get_feed(author.index).find_active_source(author).is_some();
+    let count = feeds.count_followers(author) - usize::from(has_own_source);
     let version = state.publishing.follow_version;
     FollowerCount { author, cell, count: count as u32, version, head_version }
 }

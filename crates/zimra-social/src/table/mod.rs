@@ -23,6 +23,8 @@ use crate::prefetch::{PREFETCH_BATCH_LENGTH, prefetch_range, prefetch_value};
 
 /// The greatest number of entries in a page.
 const PAGE_CAPACITY: usize = 64;
+/// The allocator's smallest size classes are this far apart.
+const MIN_CLASS_STEP_BYTES: usize = 16;
 
 /// A table value that is copied when it is itself written, not when its page is.
 ///
@@ -56,6 +58,17 @@ impl<T> Deref for Shared<T> {
 impl<T: Clone> DerefMut for Shared<T> {
     fn deref_mut(&mut self) -> &mut T {
         Arc::make_mut(&mut self.0)
+    }
+}
+
+/// Gives `values` a capacity of at least `length`. Unlike doubling, it stops at the allocator's next
+/// size class, of which there are four for each power of two.
+#[inline]
+pub(crate) fn reserve_size_class<T>(values: &mut Vec<T>, length: usize) {
+    if length > values.capacity() {
+        let size_bytes = (length * size_of::<T>()).max(MIN_CLASS_STEP_BYTES * 4);
+        let class_bytes = size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2));
+        values.reserve_exact(class_bytes / size_of::<T>() - values.len());
     }
 }
 

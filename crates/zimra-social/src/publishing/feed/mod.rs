@@ -192,6 +192,11 @@ impl Feed {
         self.list_sources().filter(|(_, source)| source.is_active)
     }
 
+    /// Returns the source at `slot`, which must exist.
+    pub(super) fn get_source(&self, slot: u16) -> Source {
+        Source::from_row(self.sources.get(slot.into()))
+    }
+
     /// Returns the slot and state of `author`, if it is an active source.
     pub(crate) fn find_active_source(&self, author: AccountKey) -> Option<(u16, Source)> {
         self.find_source(author).filter(|(_, source)| source.is_active)
