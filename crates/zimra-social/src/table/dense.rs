@@ -11,7 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{PAGE_CAPACITY, clone_pages, encode_pages, prefetch_counts};
+use super::{
+    PAGE_CAPACITY, allocate_page, clone_pages, encode_pages, prefetch_counts, reserve_size_class,
+};
 use crate::checkpoint::{Encoder, Section};
 use crate::prefetch_value;
 
@@ -162,9 +164,10 @@ impl<V: Clone> DenseTable<V> {
     pub fn push(&mut self, value: V) -> u32 {
         let index = self.get_next_index();
         let remainder = Arc::make_mut(&mut self.remainder);
+        reserve_size_class(remainder, remainder.len() + 1);
         remainder.push(value);
         if remainder.len() == PAGE_CAPACITY {
-            let values = std::mem::replace(remainder, Vec::with_capacity(PAGE_CAPACITY));
+            let values = std::mem::replace(remainder, allocate_page(self.pages.len() + 1));
             self.pages.push(Page::new(values));
         }
         self.len += 1;

@@ -23,6 +23,9 @@ use crate::prefetch::{PREFETCH_BATCH_LENGTH, prefetch_range, prefetch_value};
 
 /// The greatest number of entries in a page.
 const PAGE_CAPACITY: usize = 64;
+/// A table with this many pages allocates its next one at once. Most tables are shorter, and the
+/// unused part of that page would be a large share of them.
+const LONG_TABLE_PAGE_COUNT: usize = 16;
 /// The allocator's smallest size classes are this far apart.
 const MIN_CLASS_STEP_BYTES: usize = 16;
 
@@ -70,6 +73,11 @@ pub(crate) fn reserve_size_class<T>(values: &mut Vec<T>, length: usize) {
         let class_bytes = size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2));
         values.reserve_exact(class_bytes / size_of::<T>() - values.len());
     }
+}
+
+/// Returns the empty vector of the page that follows `page_count` full ones.
+fn allocate_page<T>(page_count: usize) -> Vec<T> {
+    Vec::with_capacity(if page_count < LONG_TABLE_PAGE_COUNT { 0 } else { PAGE_CAPACITY })
 }
 
 /// Starts loading the reference counts of `pointer`, which precede its value.

@@ -9,7 +9,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{PAGE_CAPACITY, clone_pages, encode_pages, prefetch_counts};
+use super::{
+    PAGE_CAPACITY, allocate_page, clone_pages, encode_pages, prefetch_counts, reserve_size_class,
+};
 use crate::checkpoint::{Encoder, Section};
 use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 
@@ -285,16 +287,19 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
             if !self.pages.is_empty() {
                 self.separators.push(key.clone());
             }
-            self.pages.push(Arc::new(Page { keys: vec![key], values: vec![value] }));
-            return (self.pages.len() - 1, 0);
-        }
-        if self.pages[page_index].keys.len() == PAGE_CAPACITY {
+            (page_index, index) = (self.pages.len(), 0);
+            let page = Page { keys: allocate_page(page_index), values: allocate_page(page_index) };
+            self.pages.push(Arc::new(page));
+        } else if self.pages[page_index].keys.len() == PAGE_CAPACITY {
             self.split_page(page_index);
             if index > PAGE_CAPACITY / 2 {
                 (page_index, index) = (page_index + 1, index - PAGE_CAPACITY / 2);
             }
         }
         let page = Arc::make_mut(&mut self.pages[page_index]);
+        let length = page.keys.len() + 1;
+        reserve_size_class(&mut page.keys, length);
+        reserve_size_class(&mut page.values, length);
         page.keys.insert(index, key);
         page.values.insert(index, value);
         (page_index, index)
@@ -304,6 +309,8 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         let lower = Arc::make_mut(&mut self.pages[page_index]);
         let keys = lower.keys.split_off(PAGE_CAPACITY / 2);
         let values = lower.values.split_off(PAGE_CAPACITY / 2);
+        lower.keys.shrink_to_fit();
+        lower.values.shrink_to_fit();
         self.separators.insert(page_index, keys[0].clone());
         self.pages.insert(page_index + 1, Arc::new(Page { keys, values }));
     }
