@@ -7,7 +7,7 @@
 
 use std::convert::Infallible;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::mm::{Advice, madvise};
@@ -17,10 +17,13 @@ use tikv_jemalloc_ctl::{Access, AsName, epoch, opt};
 const MIB: usize = 1 << 20;
 /// An arena is large from this many bytes in use, until it has half as many.
 const LARGE_ARENA_BYTES: usize = 32 * MIB;
-/// An arena that grows by more than this in one `LARGE_HEAP_INTERVAL` gets small pages for the rest.
-const RESERVE_PAGE_COUNT: usize = 8;
-/// The free memory that a large arena may keep, beside half of its bytes in use.
-const MIN_RETAINED_BYTES: usize = 64 * MIB;
+/// The reserve has one page for each `LARGE_ARENA_BYTES` in use, up to this many. An arena that grows
+/// by more in one `LARGE_HEAP_INTERVAL` gets small pages for the rest.
+const MAX_RESERVE_PAGE_COUNT: usize = 8;
+/// Beside its reserve, a large arena keeps at most its bytes in use divided by this as free memory.
+const RETAINED_SHARE_DIVISOR: usize = 8;
+/// More is returned once it has stayed free for this long, so a recurring buffer is not mapped anew.
+const EXCESS_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_HEAP_BYTES: usize = 8 * MIB;
 const IDLE_HEAP_INTERVAL: Duration = Duration::from_secs(5);
 const SMALL_HEAP_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +45,11 @@ pub(crate) fn start_thread() -> Result<()> {
 
 fn maintain_arenas() -> Result<Infallible> {
     let arena_count = opt::narenas::read()?;
-    let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena { index, is_large: false }));
+    let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena {
+        index,
+        is_large: false,
+        excess_start: None,
+    }));
     loop {
         epoch::advance()?;
         let had_large_arena = arenas.iter().any(|arena| arena.is_large);
@@ -63,6 +70,8 @@ fn maintain_arenas() -> Result<Infallible> {
 struct Arena {
     index: u32,
     is_large: bool,
+    /// Since when the arena has had too much free memory.
+    excess_start: Option<Instant>,
 }
 
 impl Arena {
@@ -73,12 +82,19 @@ impl Arena {
         self.is_large = used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
         if self.is_large {
             disable_transparent_huge_pages(false)?;
-            self.refill_reserve()?;
+            let page_count = (used_bytes / LARGE_ARENA_BYTES).clamp(1, MAX_RESERVE_PAGE_COUNT);
             // Returning a part of a huge page splits it, so free memory is returned only in bulk.
-            if self.measure_bytes("pdirty") > MIN_RETAINED_BYTES + used_bytes / 2 {
+            let max_bytes =
+                page_count * size_of::<HugePage>() + used_bytes / RETAINED_SHARE_DIVISOR;
+            if self.measure_bytes("pdirty") <= max_bytes {
+                self.excess_start = None;
+            } else if self.excess_start.get_or_insert_with(Instant::now).elapsed() > EXCESS_TIMEOUT
+            {
                 self.set_decay_ms(0)?;
+                self.excess_start = None;
             }
             self.set_decay_ms(NO_DECAY)?;
+            self.refill_reserve(page_count)?;
         } else if was_large {
             self.set_decay_ms(0)?;
             self.set_decay_ms("opt.dirty_decay_ms\0".name().read()?)?;
@@ -87,9 +103,9 @@ impl Arena {
     }
 
     /// Allocates, maps and frees the reserve. If it is still unused, that maps nothing new.
-    fn refill_reserve(&self) -> Result<()> {
+    fn refill_reserve(&self, page_count: usize) -> Result<()> {
         "thread.arena\0".name().write(self.index)?;
-        let mut pages = Vec::<HugePage>::with_capacity(RESERVE_PAGE_COUNT);
+        let mut pages = Vec::<HugePage>::with_capacity(page_count);
         let pages = pages.spare_capacity_mut();
         #[expect(unsafe_code, reason = "`pages` is owned, and neither call reads its content")]
         unsafe {
