@@ -24,6 +24,7 @@ pub fn run_scenario(cluster: &mut Cluster) -> Option<()> {
         since: None,
         is_resumed: false,
         credit_bytes: u32::MAX,
+        backlog_limit: None,
     })?;
     Some(())
 }

@@ -227,6 +227,7 @@ impl Client {
         &self,
         token: Token,
         since: Option<Cursor>,
+        backlog_limit: Option<u32>,
     ) -> Result<EventStream, Error> {
         let _permit = self.acquire_permit()?;
         let key = self.shared.next_stream_key.fetch_add(1, Ordering::Relaxed);
@@ -235,6 +236,7 @@ impl Client {
             key,
             token,
             since,
+            backlog_limit,
             timeout: self.timeout.unwrap_or(Self::DEFAULT_TIMEOUT),
             batches,
         });

@@ -47,7 +47,17 @@ impl Session {
     /// Opens the account's event stream at its current end, or after `since`, which is the cursor
     /// of an event or the `since_cursor` of the conversation list.
     pub async fn subscribe(&self, since: Option<Cursor>) -> Result<EventStream, Error> {
-        self.client.subscribe(self.token, since).await
+        self.client.subscribe(self.token, since, None).await
+    }
+
+    /// Like [`Self::subscribe`], but replays only the newest `backlog_limit` records of each
+    /// conversation, from 0 to 200. A `Gap` event names the others, and `CaughtUp` ends the backlog.
+    pub async fn subscribe_with_backlog_limit(
+        &self,
+        since: Option<Cursor>,
+        backlog_limit: u32,
+    ) -> Result<EventStream, Error> {
+        self.client.subscribe(self.token, since, Some(backlog_limit)).await
     }
 
     async fn execute<T: FromResponse>(&self, operation: impl Into<Operation>) -> Result<T, Error> {
@@ -270,7 +280,7 @@ impl Session {
         self.send_message_with_options(conversation_id, text, SendOptions::default(), key).await
     }
 
-    /// Like [`Self::send_message`], with optional fields such as a quote.
+    /// Like [`Self::send_message`], with optional fields such as a quote or the read position.
     pub async fn send_message_with_options(
         &self,
         conversation_id: ConversationId,

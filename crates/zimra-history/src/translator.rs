@@ -58,10 +58,8 @@ impl Translator {
 
     /// Translates an event to the reply of a [`Call::ReceiveEvent`].
     pub fn translate_event(&self, event: &EventBody) -> Reply {
-        let (EventBody::Message(Message { conversation_id, .. })
-        | EventBody::Read { conversation_id, .. }
-        | EventBody::Conversation { conversation_id, .. }) = event;
-        let Some(conversation) = self.cipher.decrypt_conversation(*conversation_id) else {
+        let Some(conversation_id) = event.get_conversation_id() else { return Reply::Done };
+        let Some(conversation) = self.cipher.decrypt_conversation(conversation_id) else {
             return Reply::Malformed;
         };
         match *event {
@@ -71,6 +69,7 @@ impl Translator {
             EventBody::Read { sequence, .. } => Reply::ReadEvent { conversation, sequence },
             EventBody::Conversation { deleted_sequence, .. } => deleted_sequence
                 .map_or(Reply::Done, |sequence| Reply::DeleteEvent { conversation, sequence }),
+            EventBody::Gap { .. } | EventBody::CaughtUp => Reply::Done,
         }
     }
 

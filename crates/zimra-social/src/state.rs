@@ -107,6 +107,7 @@ checkpoint_fields!(CellState {
     messaging.applied_names,
     messaging.succession,
     streams.memberships,
+    messaging.inboxes.detached_rows,
 });
 
 impl CellState {

@@ -12,9 +12,11 @@ mod model;
 mod monitoring;
 mod openapi;
 mod parse_errors;
+mod preference;
 mod problem;
 mod routes;
 mod server;
+mod stream_compression;
 mod unsent_replies;
 mod web;
 

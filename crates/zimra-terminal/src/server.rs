@@ -23,6 +23,7 @@ use crate::caller::parse_bearer_token;
 use crate::certificate::{Certificate, TlsFiles};
 use crate::connections::{Connections, IDLE_TIMEOUT, compute_connection_limit};
 use crate::monitoring::{self, Monitor};
+use crate::stream_compression::parse_coding;
 use crate::unsent_replies::UnsentReplies;
 use crate::{problem, routes, web};
 
@@ -159,18 +160,16 @@ async fn accept_identity_coding(mut request: Request) -> Request {
     request
 }
 
-/// `coding` is one element of `Accept-Encoding`, such as `*;q=0`.
 fn excludes_identity(coding: &str) -> bool {
-    let Some((name, parameter)) = coding.split_once(';') else { return false };
-    let weight = parameter.split_once('=').and_then(|(_, weight)| weight.trim().parse().ok());
-    weight == Some(0.0) && ["identity", "*"].iter().any(|it| name.trim().eq_ignore_ascii_case(it))
+    let (name, weight) = parse_coding(coding);
+    weight == 0.0 && ["identity", "*"].iter().any(|it| name.eq_ignore_ascii_case(it))
 }
 
 fn add_middleware(router: Router, client: Client) -> Router {
     let monitor = Monitor::new(client.clone());
     let set_default_header =
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
-    // The default predicate excludes event streams, whose events a compressor would hold back.
+    // The default predicate excludes event streams, which compress themselves.
     let is_compressible = DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into()));
     // Outermost first. Each call of `Router::layer` would box and clone the route once more.
     let layers = (

@@ -86,6 +86,7 @@ pub enum Command {
         key: u64,
         token: Token,
         since: Option<Cursor>,
+        backlog_limit: Option<u32>,
         timeout: Duration,
         batches: BatchSender,
     },
@@ -223,8 +224,9 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             Command::Execute { request, timeout, reply } => {
                 self.submit_request(request, timeout, reply.into())
             }
-            Command::OpenStream { key, token, since, timeout, batches } => {
-                let stream = streams::Stream::new(token, since, now + timeout, batches);
+            Command::OpenStream { key, token, since, backlog_limit, timeout, batches } => {
+                let stream =
+                    streams::Stream::new(token, since, backlog_limit, now + timeout, batches);
                 self.streams.open_stream(key, stream, &mut self.context);
             }
             Command::ReportProgress { key, size_bytes } => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Event};
+use zimra_protocol::api::{ClientFrame, Event, EventBody};
 use zimra_protocol::limits::check_stream_count;
 use zimra_protocol::{AccountId, Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
@@ -61,6 +61,8 @@ struct Usage {
 pub(super) struct Stream {
     token: Token,
     cursor: Option<Cursor>,
+    /// It applies to every subscription until the stream has caught up.
+    backlog_limit: Option<u32>,
     batches: BatchSender,
     /// Its part of [`MAX_EXTRA_BYTES`].
     extra_bytes: usize,
@@ -84,12 +86,14 @@ impl Stream {
     pub(super) fn new(
         token: Token,
         cursor: Option<Cursor>,
+        backlog_limit: Option<u32>,
         open_deadline: MonotonicTime,
         batches: BatchSender,
     ) -> Self {
         Self {
             token,
             cursor,
+            backlog_limit,
             batches,
             extra_bytes: 0,
             account_id: None,
@@ -137,7 +141,14 @@ impl Stream {
             && subscription.state == SubscriptionState::AwaitingConnection
         {
             let (id, credit_bytes) = (subscription.id, subscription.credit_bytes as u32);
-            let frame = ClientFrame::Subscribe { id, token, since, is_resumed, credit_bytes };
+            let frame = ClientFrame::Subscribe {
+                id,
+                token,
+                since,
+                is_resumed,
+                credit_bytes,
+                backlog_limit: self.backlog_limit,
+            };
             if context.try_send(subscription.satellite, &frame) {
                 subscription.state = SubscriptionState::Sent;
             }
@@ -324,6 +335,9 @@ impl Streams {
         let size_bytes = Event::measure_total_size(&batch.events);
         stream.subscription.iter_mut().for_each(|it| it.credit_bytes -= size_bytes as i64);
         stream.cursor = Some(batch.cursor);
+        stream
+            .backlog_limit
+            .take_if(|_| batch.events.iter().any(|it| it.body == EventBody::CaughtUp));
         if is_expected_by_reader {
             stream.batches.send_batch(batch, size_bytes);
         }

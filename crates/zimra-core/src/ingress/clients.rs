@@ -120,9 +120,16 @@ impl Clients {
                 };
                 self.admit_request(Ticket { class, arrived_at, deadline }, request);
             }
-            ClientFrame::Subscribe { id, token, since, is_resumed, credit_bytes } => {
+            ClientFrame::Subscribe {
+                id,
+                token,
+                since,
+                is_resumed,
+                credit_bytes,
+                backlog_limit,
+            } => {
                 let credit = StreamCredit::new(credit_bytes);
-                let request = StreamRequest { id, token, since, is_resumed, credit };
+                let request = StreamRequest { id, token, since, is_resumed, credit, backlog_limit };
                 self.start_stream(connection, streams, window.clone(), request)
             }
             ClientFrame::Unsubscribe { id } => _ = streams.borrow_mut().remove(&id),

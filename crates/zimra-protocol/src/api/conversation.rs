@@ -59,6 +59,9 @@ declare_writes! {
 pub struct SendOptions {
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
+    /// The last record that the sender has read. The send then raises the read position only that
+    /// far, and otherwise to the new message. A repeat may have another value.
+    pub read_sequence: Option<u64>,
 }
 
 impl SendOptions {
@@ -212,15 +215,22 @@ pub enum EventBody {
     Read { conversation_id: ConversationId, sequence: u64 },
     /// The account joined a conversation, or the message `deleted_sequence` was deleted.
     Conversation { conversation_id: ConversationId, deleted_sequence: Option<u64> },
+    /// A stream with a backlog limit omits the records between `after` and `before`. A resumed
+    /// stream may report some of them again.
+    Gap { conversation_id: ConversationId, after: u64, before: u64 },
+    /// A stream with a backlog limit has delivered its backlog, and omits nothing from here on.
+    CaughtUp,
 }
 
 impl EventBody {
-    /// Returns the conversation that the event is about.
-    pub fn get_conversation_id(&self) -> ConversationId {
+    /// Returns the conversation that the event is about, if any.
+    pub fn get_conversation_id(&self) -> Option<ConversationId> {
         match *self {
             Self::Message(Message { conversation_id, .. })
             | Self::Read { conversation_id, .. }
-            | Self::Conversation { conversation_id, .. } => conversation_id,
+            | Self::Conversation { conversation_id, .. }
+            | Self::Gap { conversation_id, .. } => Some(conversation_id),
+            Self::CaughtUp => None,
         }
     }
 }

@@ -18,8 +18,17 @@ pub enum ClientFrame {
     Request { id: u64, request: Request, elapsed_ms: u16 },
     /// Opens the event stream of the token's account after `since`, or at its current end. With
     /// `is_resumed`, it continues a stream that already counts toward the account's limit. It is
-    /// sent events while their [sizes](Event::measure_size) total less than its credit.
-    Subscribe { id: u64, token: Token, since: Option<Cursor>, is_resumed: bool, credit_bytes: u32 },
+    /// sent events while their [sizes](Event::measure_size) total less than its credit. With a
+    /// `backlog_limit`, it gets only that many of each conversation's newest records, until
+    /// [`super::EventBody::CaughtUp`].
+    Subscribe {
+        id: u64,
+        token: Token,
+        since: Option<Cursor>,
+        is_resumed: bool,
+        credit_bytes: u32,
+        backlog_limit: Option<u32>,
+    },
     /// Closes an event stream.
     Unsubscribe { id: u64 },
     /// Asks for a [`ServerFrame::Pong`].

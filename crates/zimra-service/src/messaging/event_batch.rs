@@ -1,6 +1,6 @@
 //! Turns the next positions of an account's change log into events, on the holder of its home cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass, is
 use zimra_social::streams::Record;
 
 use super::Membership;
+use super::backlog_limit::find_gap_end;
 use super::batch_limit::{BatchLimit, MAX_PAGE_COUNT};
 use super::change_archive::read_changes;
 use super::intents::resolve_reachable_sends;
@@ -40,6 +41,8 @@ pub(super) struct Subscription {
     /// A [`StreamPosition`]. `None` stands for the end of the log.
     pub(super) position: Option<u64>,
     pub(super) limit: BatchLimit,
+    /// The newest records of each conversation that a stream gets until it has caught up.
+    pub(super) backlog_limit: Option<u32>,
 }
 
 /// The events that follow a subscription's position, and the position after them.
@@ -92,6 +95,8 @@ struct Fetched {
 enum Lookup {
     /// There is no record unless the change is a message, or if a forced recovery lost it.
     Ready(Option<Record>),
+    /// The backlog limit omits the conversation's records before this sequence number.
+    OmittedBefore(u64),
     Missing,
     Unreachable,
 }
@@ -255,7 +260,10 @@ fn build_batch(
         }
         changes.insert_from_slice(0, &pass.deferred);
     }
-    let find_record = |change| find_record(&state, &cache, fetched, reader, change);
+    let find_record = |change| match find_gap_end(&state, subscription, change) {
+        Some(before) => Lookup::OmittedBefore(before),
+        None => find_record(&state, &cache, fetched, reader, change),
+    };
     let (mut batch, mut missing) =
         build_events(service, subscription, (start, pass), &changes, find_record)?;
     if batch.position != start.0 {
@@ -310,7 +318,7 @@ fn find_turn(
     let mut shares = BatchShares::new();
     for Event { body, .. } in &batch.events {
         let conversation =
-            service.shared.cipher.decrypt_conversation(body.get_conversation_id())?;
+            service.shared.cipher.decrypt_conversation(body.get_conversation_id()?)?;
         *shares.entry(conversation).or_default() += codec::measure_size(body) as u64;
     }
     plan_turn(state, subscription, (pass, position), &shares, position - start.get_complete())
@@ -337,21 +345,25 @@ fn build_events(
     // The first deferred change of each unreachable cell.
     let mut deferred = Vec::<Change>::new();
     let (caller, mut handled_count, mut size_bytes) = (subscription.session.account, 0, 0);
-    let mut is_full = false;
+    let (mut is_full, mut gap_conversations) = (false, BTreeSet::new());
     for (index, &change) in changes.iter().enumerate() {
         let conversation = change.conversation;
         if deferred.iter().any(|first| first.get_cell() == change.get_cell()) {
             continue;
         }
-        handled_count += 1;
+        let lookup = find_record(change);
+        // One event reports all omitted records of a conversation.
+        let is_reported =
+            matches!(lookup, Lookup::OmittedBefore(_)) && !gap_conversations.insert(conversation);
+        handled_count += usize::from(!is_reported);
         is_full = handled_count - deferred.len() > subscription.limit.length
             || size_bytes >= subscription.limit.size_bytes
             || missing.len() >= MAX_PAGE_COUNT;
-        match find_record(change) {
+        match lookup {
             _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
             Lookup::Missing => missing.entry(conversation).or_default().push(change.sequence),
-            Lookup::Ready(record) if missing.is_empty() => {
+            Lookup::Ready(_) | Lookup::OmittedBefore(_) if missing.is_empty() => {
                 let last = position.get_last().max(change.position);
                 let undelivered = deferred.iter().chain(&changes[index + 1..]);
                 let next_position = match pass {
@@ -362,13 +374,17 @@ fn build_events(
                 };
                 let Some(next_position) = next_position else { break };
                 position = next_position;
+                if is_reported {
+                    continue;
+                }
                 let membership = Membership { service, caller, conversation };
                 let cursor = encrypt_cursor(service, caller, position.0);
-                let body = build_body(membership, change, record.as_ref())?;
+                let body = build_body(membership, change, &lookup)?;
                 let event = body.map(|body| Event { cursor, body });
                 size_bytes += event.as_ref().map_or(0, Event::measure_size);
                 events.extend(event);
             }
+            Lookup::OmittedBefore(_) => {}
             // A page is consecutive, so it also covers the cached records between missing ones.
             Lookup::Ready(record) => {
                 if let Some(sequences) = missing.get_mut(&conversation) {
@@ -422,17 +438,19 @@ fn find_record(
     }
 }
 
-/// `record` is given for a message, unless it is lost.
 fn build_body(
     membership: Membership<'_>,
     change: Change,
-    record: Option<&Record>,
+    lookup: &Lookup,
 ) -> Result<Option<EventBody>, Error> {
     let Change { conversation, kind, sequence, .. } = change;
-    if let Some(record) = record {
+    if let Lookup::Ready(Some(record)) = lookup {
         return Ok(Some(EventBody::Message(build_message(membership, sequence, record)?)));
     }
     let conversation_id = membership.service.shared.cipher.encrypt_conversation(conversation);
+    if let Lookup::OmittedBefore(before) = *lookup {
+        return Ok(Some(EventBody::Gap { conversation_id, after: sequence - 1, before }));
+    }
     Ok(match kind {
         ChangeKind::Read => Some(EventBody::Read { conversation_id, sequence }),
         ChangeKind::Joined | ChangeKind::Deleted => {

@@ -4,16 +4,17 @@
 //! account's replicated change log. So a handoff moves no subscription and loses no event. While
 //! this worker holds the home cell, the stream waits there directly; otherwise it long-polls.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{Event, ServerFrame};
+use zimra_protocol::api::{Event, EventBody, ServerFrame};
 use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode, MonotonicTime, Token};
 
+use super::backlog_limit::{ReportedGaps, check_backlog_limit};
 use super::batch_limit::{BatchLimit, FRAME_BYTES, MAX_SEND_DURATION, TARGET_DURATION};
 use super::event_batch::{EventBatch, Subscription, read_batch, read_first_batch};
 use super::lists::encrypt_cursor;
@@ -38,6 +39,7 @@ pub struct StreamRequest {
     pub since: Option<Cursor>,
     pub is_resumed: bool,
     pub credit: StreamCredit,
+    pub backlog_limit: Option<u32>,
 }
 
 /// Asks an account's home cell for the next events.
@@ -103,19 +105,21 @@ pub(crate) async fn stream_events(
 
 async fn run_stream(
     service: &Service,
-    StreamRequest { id, token, since, is_resumed, credit }: StreamRequest,
+    StreamRequest { id, token, since, is_resumed, credit, backlog_limit }: StreamRequest,
     window: &ReplyWindow,
 ) -> Result<Infallible, Error> {
     let session = decrypt_session(service, &token)?;
     let account = session.account;
+    check_backlog_limit(backlog_limit)?;
     let position = since
         .map(|cursor| decrypt_cursor(service, CursorKind::Inbox, account, cursor, "since"))
         .transpose()?;
     let (token_hash, mut limit) = (token.hash_secret(), BatchLimit::LIVE);
-    let subscription = Subscription { session, token_hash, position, limit };
+    let subscription = Subscription { session, token_hash, position, limit, backlog_limit };
     let mut poll =
         PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
-    let sink = FrameSink { service, window, credit: &credit, id, account };
+    let gaps = RefCell::default();
+    let sink = FrameSink { service, window, credit: &credit, gaps: &gaps, id, account };
     loop {
         if !poll.is_first {
             // A stream that is not read holds no events, which would miss deletions.
@@ -140,6 +144,12 @@ async fn run_stream(
         } else {
             Box::pin(deliver_backlog(sink, &mut poll, &mut limit)).await?
         };
+        if next_limit.is_none() && poll.subscription.backlog_limit.take().is_some() {
+            gaps.take();
+            let cursor = encrypt_cursor(service, account, position);
+            let events = vec![Event { cursor, body: EventBody::CaughtUp }];
+            Box::pin(sink.send_frame(events, cursor, false)).await;
+        }
         (poll.subscription.position, poll.is_first) = (Some(position), false);
         (poll.subscription.limit, poll.duration) = match next_limit {
             Some(limit) => (limit, Duration::ZERO),
@@ -219,21 +229,25 @@ struct FrameSink<'a> {
     service: &'a Service,
     window: &'a ReplyWindow,
     credit: &'a StreamCredit,
+    gaps: &'a RefCell<ReportedGaps>,
     id: u64,
     account: AccountKey,
 }
 
 impl FrameSink<'_> {
-    /// Sends `events`, and returns their size.
-    async fn send_frame(&self, events: Vec<Event>, cursor: Cursor, is_first: bool) -> usize {
-        let Self { service, window, credit, id, account } = *self;
-        let size_bytes = Event::measure_total_size(&events);
+    /// Sends `events` without repeated gaps, and returns the size of all.
+    async fn send_frame(&self, mut events: Vec<Event>, cursor: Cursor, is_first: bool) -> usize {
+        let Self { service, window, credit, gaps, id, account } = *self;
+        let batch_bytes = Event::measure_total_size(&events);
+        gaps.borrow_mut().remove_repeats(&mut events);
+        let is_whole = gaps.borrow().is_empty();
+        let size_bytes = if is_whole { batch_bytes } else { Event::measure_total_size(&events) };
         credit.take_bytes(size_bytes);
         service.messaging.event_count.update(|count| count + events.len() as u64);
         let account_id = is_first.then(|| service.shared.cipher.encrypt_account(account));
         let frame = ServerFrame::Events { id, events, cursor, account_id };
         window.send_frame(account, frame, size_bytes).await;
-        size_bytes
+        batch_bytes
     }
 }
 

@@ -15,6 +15,7 @@ use zimra_social::streams::{Body, Record};
 use super::Membership;
 use super::message_parts::{build_details, encode_send};
 use super::pages::{PageQuery, read_page};
+use super::read_positions::{detach_position, is_detached, raise_position};
 use super::record_cache::cache_record;
 use super::sender_erasure::close_if_deleted;
 use super::views::merge_view;
@@ -48,7 +49,10 @@ pub struct StoredMessage {
     receipt: Receipt,
 }
 
-pub(super) struct MessageSend<'a>(Membership<'a>);
+pub(super) struct MessageSend<'a> {
+    membership: Membership<'a>,
+    read_sequence: Option<u64>,
+}
 
 impl<'a> WriteOperation<'a> for MessageSend<'a> {
     type Input = (ConversationId, &'a str, Option<&'a SendOptions>);
@@ -60,7 +64,8 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
     ) -> Result<(Self, Self::Identity), Error> {
         let membership = Membership::from_caller(caller, id)?;
         let record = NewRecord::new(caller, encode_send(text, options)?)?;
-        Ok((Self(membership), (membership.conversation, record)))
+        let read_sequence = options.and_then(|it| it.read_sequence);
+        Ok((Self { membership, read_sequence }, (membership.conversation, record)))
     }
 
     fn apply_write(
@@ -68,15 +73,18 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         _: Caller<'a>,
         (conversation, record): Self::Identity,
     ) -> impl Future<Output = Result<Response, Error>> {
-        send_message(self.0, StoreMessage(conversation, record))
+        send_message(self, StoreMessage(conversation, record))
     }
 }
 
 async fn send_message(
-    membership: Membership<'_>,
+    MessageSend { membership, read_sequence }: MessageSend<'_>,
     message: StoreMessage,
 ) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
+    if read_sequence.is_some() {
+        Box::pin(detach_position(membership)).await?;
+    }
     let stored = if conversation.get_home_cell() == caller.cell {
         if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
             && (service.host.peek_cell(caller.cell))
@@ -88,6 +96,10 @@ async fn send_message(
     } else {
         Box::pin(send_to_other_cell(membership, message)).await?
     };
+    if is_detached(membership) {
+        let sequence = read_sequence.map_or(stored.sequence, |it| it.min(stored.sequence));
+        Box::pin(raise_position(membership, sequence)).await?;
+    }
     service.messaging.send_count.update(|count| count + 1);
     let message = build_message(membership, stored.sequence, &stored.record)?;
     Ok(Response::Message(message, Some(stored.receipt)))

@@ -6,6 +6,7 @@
 //! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
 mod backlog_cache;
+mod backlog_limit;
 mod batch_limit;
 mod change_archive;
 mod conversations;
@@ -20,6 +21,7 @@ mod messages;
 mod notices;
 mod pages;
 mod promotions;
+mod read_positions;
 mod record_cache;
 mod recounts;
 mod sender_erasure;
@@ -38,8 +40,8 @@ use std::time::Duration;
 use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::messaging::{
-    CloseIntent, Effect, MergeNames, MergePage, ReadState, Recount, ResolveIntent, SetPreview,
-    View, create_not_found_error,
+    CloseIntent, Effect, MarkRead, MergeNames, MergePage, ReadState, Recount, ResolveIntent,
+    SetPreview, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
@@ -103,6 +105,7 @@ define_cell_calls! {
         Recount -> () = service.propose_command(cell, call.clone()).await,
         MergeNames -> () = service.propose_command(cell, call.clone()).await,
         AreAllBlocked -> bool = messages::are_all_blocked(service, call),
+        MarkRead -> () = service.propose_command(cell, call.clone()).await,
     }
 }
 

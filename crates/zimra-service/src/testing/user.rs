@@ -145,27 +145,31 @@ impl<'a> TestUser<'a> {
         since: Option<Cursor>,
         credit: StreamCredit,
     ) -> TestStream {
-        self.open_stream(access_service, since, false, credit)
+        self.open_stream(access_service, StreamRequest { credit, ..self.build_subscription(since) })
+    }
+
+    pub(crate) fn subscribe_with_backlog_limit(
+        &self,
+        since: Option<Cursor>,
+        limit: u32,
+    ) -> TestStream {
+        let request =
+            StreamRequest { backlog_limit: Some(limit), ..self.build_subscription(since) };
+        self.open_stream(self.cluster.get_holder(self.key.cell), request)
     }
 
     /// Continues a stream on the current holder, as a client does after a handoff.
     pub(crate) fn resume_stream(&self, since: Option<Cursor>) -> TestStream {
-        self.open_stream(
-            self.cluster.get_holder(self.key.cell),
-            since,
-            true,
-            StreamCredit::new(u32::MAX),
-        )
+        let request = StreamRequest { is_resumed: true, ..self.build_subscription(since) };
+        self.open_stream(self.cluster.get_holder(self.key.cell), request)
     }
 
-    fn open_stream(
-        &self,
-        access_service: Service,
-        since: Option<Cursor>,
-        is_resumed: bool,
-        credit: StreamCredit,
-    ) -> TestStream {
-        let request = StreamRequest { id: 0, token: self.token, since, is_resumed, credit };
+    fn build_subscription(&self, since: Option<Cursor>) -> StreamRequest {
+        let (token, credit) = (self.token, StreamCredit::new(u32::MAX));
+        StreamRequest { id: 0, token, since, is_resumed: false, credit, backlog_limit: None }
+    }
+
+    fn open_stream(&self, access_service: Service, request: StreamRequest) -> TestStream {
         let frames = Rc::<RefCell<Option<Vec<_>>>>::default();
         let (host, sink) = (access_service.host.clone(), frames.clone());
         let service = access_service.clone();

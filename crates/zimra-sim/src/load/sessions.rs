@@ -171,7 +171,14 @@ impl Session {
         let (batches, mut receiver) = create_buffer();
         let key = self.simulation.workload.allocate_number().into();
         let (token, since, timeout) = (self.token, Some(*cursor), REQUEST_TIMEOUT);
-        self.send_command(Command::OpenStream { key, token, since, timeout, batches });
+        self.send_command(Command::OpenStream {
+            key,
+            token,
+            since,
+            backlog_limit: None,
+            timeout,
+            batches,
+        });
         let mut is_open = false;
         loop {
             let batch = match receiver.next().await.expect("an error is the last item") {

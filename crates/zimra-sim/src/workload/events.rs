@@ -51,8 +51,14 @@ impl Session {
         let simulation = &self.device.simulation;
         let token = self.device.token.expect("a session's device has a token");
         let (is_resumed, credit_bytes) = (false, u32::MAX);
-        let frame =
-            ClientFrame::Subscribe { id: 0, token, since: *since, is_resumed, credit_bytes };
+        let frame = ClientFrame::Subscribe {
+            id: 0,
+            token,
+            since: *since,
+            is_resumed,
+            credit_bytes,
+            backlog_limit: None,
+        };
         let address = self.device.select_address();
         let mut connection = Connection::new(simulation, address, frame);
         let start = simulation.get_time();

@@ -166,6 +166,16 @@ pub struct MarkRead {
     pub write: Option<WriteFingerprint>,
 }
 
+/// Stops an account's messages from raising its read position in one conversation by themselves. They
+/// then count as read, and the handler of each send raises the position as far as its request asks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DetachReadPosition {
+    /// The account.
+    pub index: u32,
+    /// The conversation, whose row need not exist yet.
+    pub conversation: ConversationKey,
+}
+
 /// Records in a sender's home cell that a message is on its way to another cell. Versions up to 0.4.0
 /// logged it, and only replay uses it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -269,5 +279,6 @@ define_requests! {
         RefuseMessage -> AppendOutcome,
         PromoteMember -> (),
         StorePassV2 -> u64,
+        DetachReadPosition -> (),
     }
 }

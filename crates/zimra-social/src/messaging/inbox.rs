@@ -64,6 +64,8 @@ pub struct Inboxes {
     /// The rows that another account has added, until their owner sends to them or marks them read.
     pub(crate) unused_rows: Table<RowId, ()>,
     pub(crate) evictions: Evictions,
+    /// The rows after a [`super::DetachReadPosition`].
+    pub(crate) detached_rows: Table<RowId, ()>,
 }
 
 impl Inboxes {
@@ -115,6 +117,25 @@ impl Inboxes {
     pub fn is_unread(&self, owner: AccountKey, row: &Row, sequence: u64) -> bool {
         sequence > row.read_sequence
             && !self.exclusions.contains_sequence((owner.index, row.key), sequence)
+    }
+
+    /// Returns whether the messages of `owner` leave its read position in `conversation` unchanged.
+    pub fn is_read_position_detached(
+        &self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+    ) -> bool {
+        RowKey::new(owner, conversation)
+            .is_some_and(|key| self.detached_rows.contains_key(&(owner.index, key)))
+    }
+
+    pub(super) fn detach_read_position(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+    ) {
+        RowKey::new(owner, conversation)
+            .map(|key| self.detached_rows.insert((owner.index, key), ()));
     }
 
     /// Returns whether `write` is among the last read positions of `owner`.
@@ -251,8 +272,11 @@ impl Inboxes {
         changes.has_joined |=
             inbox.merge_records(row_index, spans, last_sequence, has_current_rules);
         inbox.merge_deletions(row_index, update);
+        let is_detached = is_own_record && self.detached_rows.contains_key(&row_id);
         if is_own_record {
-            inbox.raise_read_sequence(row_index, last_sequence);
+            if !is_detached {
+                inbox.raise_read_sequence(row_index, last_sequence);
+            }
             self.unused_rows.remove(&row_id);
         }
         let row = inbox.rows[row_index];
@@ -269,7 +293,13 @@ impl Inboxes {
             let sequences = sequences.filter(|&&sequence| {
                 rules < Rules::V0_5 || spans.iter().any(|span| span.contains_record(sequence))
             });
-            let mut has_new_exclusion = false;
+            let mut has_new_exclusion = is_detached
+                && exclusions.exclude_own_message(
+                    row_id,
+                    &row,
+                    previous.last_sequence,
+                    last_sequence,
+                );
             let lost = find_lost_membership(spans, &passed).filter(|_| rules >= Rules::V0_5);
             let absences = lost.into_iter().chain(list_absences(spans, passed));
             for range in absences.chain(sequences.map(|&it| it..it + 1)) {

@@ -40,9 +40,10 @@ pub(crate) use changes::archive_full_logs;
 pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
-    DeferRecounts, EraseMessage, EraseMessageV1, GroupChange, MarkRead, MergeNames, MergePage,
-    MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount, RefuseMessage,
-    RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2, StorePreviews,
+    DeferRecounts, DetachReadPosition, EraseMessage, EraseMessageV1, GroupChange, MarkRead,
+    MergeNames, MergePage, MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount,
+    RefuseMessage, RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2,
+    StorePreviews,
 };
 pub use content::{
     Content, MessagePart, decode_content, encode_message, encode_text, is_live_message,
@@ -289,6 +290,11 @@ pub(crate) fn apply_command(
         Command::PromoteMember(command) => {
             succession::promote_member(state, command, effects);
             Ok(Outcome::PromoteMember(()))
+        }
+        Command::DetachReadPosition(DetachReadPosition { index, conversation }) => {
+            let owner = AccountKey { cell: state.cell, index };
+            state.messaging.inboxes.detach_read_position(owner, conversation);
+            Ok(Outcome::DetachReadPosition(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

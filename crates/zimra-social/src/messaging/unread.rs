@@ -1,7 +1,7 @@
 //! Unread counts. Only others' live messages count.
 //!
-//! An account's own message raises its read position. So the count is the distance from there to
-//! the last record, without the *exclusions*: deleted messages, changes to the group, and the
+//! An account's own message raises its read position, or else is excluded. So the count is the distance
+//! from there to the last record, without the *exclusions*: deleted messages, changes to the group, and the
 //! numbers that the account cannot read. They form a set, so repeated notices change nothing.
 //!
 //! Long runs are ranges, of which a row has few. The others are bits, so that the set needs no limit.
@@ -139,6 +139,28 @@ impl Exclusions {
             }
         }
         is_new
+    }
+
+    /// Excludes the owner's message `sequence` from a row that ended at `known_sequence`, and returns
+    /// whether that is new. An update names only the newest own message and no other exclusion before
+    /// it, so the records that came with it need a recount.
+    pub(super) fn exclude_own_message(
+        &mut self,
+        row_id: RowId,
+        row: &Row,
+        known_sequence: u64,
+        sequence: u64,
+    ) -> bool {
+        if sequence <= row.read_sequence || !self.set_bits(row_id, sequence..sequence + 1) {
+            return false;
+        }
+        let last_certain = if sequence > known_sequence { known_sequence } else { 0 };
+        let passed = last_certain.max(row.read_sequence) + 1..sequence;
+        if !passed.is_empty() {
+            let recount = self.recounts.get_or_insert_with(row_id, || passed.clone());
+            *recount = recount.start.min(passed.start)..recount.end.max(passed.end);
+        }
+        true
     }
 
     /// Removes the bits, and the ranges, that end at or before `read_sequence`.

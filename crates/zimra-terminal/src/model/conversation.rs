@@ -141,9 +141,11 @@ pub(crate) struct Message {
     #[schema(nullable = false)]
     title: Option<String>,
     sender_id: AccountId,
-    /// Byte for byte as it was sent. Null unless `kind` is `text`.
-    #[schema(required)]
-    text: Option<String>,
+    /// Byte for byte as it was sent. Null unless `kind` is `text`, and absent only after
+    /// `Prefer: return=minimal`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub(crate) text: Option<Option<String>>,
     /// The earlier record that the message quotes.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -187,7 +189,7 @@ impl From<api::Message> for Message {
             role: role.map(Role::from),
             title,
             sender_id: AccountId(message.sender_id),
-            text,
+            text: Some(text),
             reply_to_sequence: details.reply_to_sequence,
             created_at: Time(message.created_at),
             idempotency_key: message.idempotency_key.map(|key| key.to_string()),
@@ -215,6 +217,14 @@ pub(crate) struct ConversationEvent {
     pub(crate) conversation_id: ConversationId,
     #[schema(required)]
     pub(crate) deleted_sequence: Option<u64>,
+}
+
+/// The data of a `gap` event: `backlog_limit` has omitted the records between `after` and `before`.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct GapEvent {
+    pub(crate) conversation_id: ConversationId,
+    pub(crate) after: u64,
+    pub(crate) before: u64,
 }
 
 #[cfg(test)]

@@ -11,7 +11,9 @@ use utoipa::ToSchema;
 use zimra_client::api;
 
 pub(crate) use account::{Account, Credentials, Profile, Session};
-pub(crate) use conversation::{Conversation, ConversationEvent, Message, ReadEvent, Role};
+pub(crate) use conversation::{
+    Conversation, ConversationEvent, GapEvent, Message, ReadEvent, Role,
+};
 pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
 pub(crate) use post::{Feed, Post};
 pub(crate) use scalar::{AccountId, ConversationId, Cursor, PostId, SessionId, Time};

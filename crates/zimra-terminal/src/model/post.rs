@@ -11,8 +11,10 @@ use super::{Account, Cursor, PostId, Receipt, Time, convert_items};
 pub(crate) struct Post {
     post_id: PostId,
     author: Account,
-    /// Byte for byte as it was posted.
-    text: String,
+    /// Byte for byte as it was posted. Absent only after `Prefer: return=minimal`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub(crate) text: Option<String>,
     #[schema(required)]
     reply_to: Option<PostId>,
     created_at: Time,
@@ -26,7 +28,7 @@ impl From<api::Post> for Post {
         Self {
             post_id: PostId(post.post_id),
             author: post.author.into(),
-            text: post.text,
+            text: Some(post.text),
             reply_to: post.reply_to.map(PostId),
             created_at: Time(post.created_at),
             receipt: None,

@@ -17,6 +17,7 @@ use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem};
 use crate::model::{Message, convert_items};
 use crate::openapi::RequiredKey;
+use crate::preference::{PreferHeader, ReturnPreference};
 use crate::problem::{Result, create_field_problem};
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
@@ -35,23 +36,29 @@ struct MessageBody {
     /// An earlier record of the conversation, which the message quotes.
     #[schema(minimum = 1)]
     reply_to_sequence: Option<u64>,
+    /// The last record that the caller has read. The send raises the read position only that far,
+    /// and without it to the new message.
+    read_sequence: Option<u64>,
 }
 
 /// Appends a message to a conversation.
 #[utoipa::path(
-    post, path = "/v1/conversations/{id}/messages", tag = "messages", params(RequiredKey),
+    post, path = "/v1/conversations/{id}/messages", tag = "messages", params(RequiredKey, PreferHeader),
     request_body = MessageBody,
     responses((status = CREATED, description = "The message is on two satellites.", body = Message))
 )]
 async fn send_message(
     caller: Caller,
+    preference: ReturnPreference,
     Path(conversation_id): Path<ConversationId>,
-    Body(MessageBody { text, reply_to_sequence }): Body<MessageBody>,
-) -> Result<Created<Message>> {
+    Body(MessageBody { text, reply_to_sequence, read_sequence }): Body<MessageBody>,
+) -> Result<(ReturnPreference, Created<Message>)> {
     caller.require_key()?;
-    let options = SendOptions { reply_to_sequence }.into_field();
+    let options = SendOptions { reply_to_sequence, read_sequence }.into_field();
     let request = ConversationRequest::SendMessage { conversation_id, text, options };
-    respond_created(caller.execute::<Acknowledged<api::Message>>(request).await?)
+    let mut message = Message::from(caller.execute::<Acknowledged<api::Message>>(request).await?);
+    message.text.take_if(|_| preference.is_minimal);
+    Ok((preference, respond_created(message)?))
 }
 
 #[derive(Deserialize, IntoParams)]

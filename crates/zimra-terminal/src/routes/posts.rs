@@ -15,6 +15,7 @@ use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query};
 use crate::model::{self, Feed, List, ListQuery, Post, SyncQuery};
 use crate::openapi::RequiredKey;
+use crate::preference::{PreferHeader, ReturnPreference};
 use crate::problem::Result;
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
@@ -37,14 +38,20 @@ struct PostBody {
 
 /// Publishes a post or a reply.
 #[utoipa::path(
-    post, path = "/v1/posts", tag = "posts", params(RequiredKey), request_body = PostBody,
+    post, path = "/v1/posts", tag = "posts", params(RequiredKey, PreferHeader), request_body = PostBody,
     responses((status = CREATED, description = "The post is on two satellites.", body = Post))
 )]
-async fn create_post(caller: Caller, Body(body): Body<PostBody>) -> Result<Created<Post>> {
+async fn create_post(
+    caller: Caller,
+    preference: ReturnPreference,
+    Body(body): Body<PostBody>,
+) -> Result<(ReturnPreference, Created<Post>)> {
     caller.require_key()?;
     let request =
         PostRequest::CreatePost { text: body.text, reply_to: body.reply_to.map(|id| id.0) };
-    respond_created(caller.execute::<Acknowledged<api::Post>>(request).await?)
+    let mut post = Post::from(caller.execute::<Acknowledged<api::Post>>(request).await?);
+    post.text.take_if(|_| preference.is_minimal);
+    Ok((preference, respond_created(post)?))
 }
 
 /// Returns a post.

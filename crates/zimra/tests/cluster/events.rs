@@ -1,14 +1,15 @@
 //! Server-sent events.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, Lines};
+use std::io::{BufRead, BufReader, Lines, Write};
+use std::net::TcpStream;
 
 use serde_json::{Value, json};
 use ureq::BodyReader;
 
 use crate::faults::Fixture;
 use crate::harness::{Environment, LAGOS};
-use crate::http::{Conversation, User, get_text};
+use crate::http::{Conversation, User, get_text, read_json};
 
 pub(crate) struct EventReader {
     lines: Lines<BufReader<BodyReader<'static>>>,
@@ -20,7 +21,7 @@ impl EventReader {
         let headers = [headers, &[("Accept-Encoding", "gzip")]].concat();
         let response = user.send_raw_request("GET", &format!("/v1/events{query}"), &headers, "");
         assert_eq!(response.headers()["Content-Type"], "text/event-stream");
-        assert!(!response.headers().contains_key("Content-Encoding"));
+
         let last_event_id = response.headers()["Since-Cursor"].to_str().unwrap().to_owned();
         let lines = BufReader::new(response.into_body().into_reader()).lines();
         let mut reader = Self { lines, last_event_id: last_event_id.clone() };
@@ -111,4 +112,49 @@ fn r16_other_device_sees_read_position_and_deletion_until_revoked() {
     user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
     assert_eq!(reader.read_event("error")["code"], "unauthenticated");
     assert!(reader.lines.next().is_none());
+}
+
+#[test]
+fn app_catches_up_and_sends_its_queue_with_few_bytes() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let [user, peer] = ["ada", "chidi"].map(|handle| User::sign_up(&server, handle));
+    let mut conversation = Conversation::create(&peer, &user);
+    let list = user.get("/v1/conversations");
+    let (id, since) = (&list["items"][0]["conversation_id"], get_text(&list, "since_cursor"));
+    (0..5).for_each(|_| drop(conversation.send_message(&peer)));
+
+    let query = format!("?since={since}&backlog_limit=1&keepalive_s=300");
+    let mut reader = EventReader::open(&user, &query, &[]);
+    assert_eq!(reader.read_event("gap"), json!({"conversation_id": id, "after": 0, "before": 5}));
+    assert_eq!(reader.read_event("message")["sequence"], 5);
+    assert_eq!(reader.read_event("caught_up"), json!({}));
+    for (coding, is_compressed) in [("gzip", true), ("identity", false)] {
+        // The HTTP client would remove the header that it decodes.
+        let mut socket = TcpStream::connect(server.url.trim_start_matches("http://")).unwrap();
+        let target = format!("/v1/events?access_token={}", user.token);
+        write!(socket, "GET {target} HTTP/1.1\r\nAccept-Encoding: {coding}\r\n\r\n").unwrap();
+        let lines = BufReader::new(socket).lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        assert_eq!(head[0], "HTTP/1.1 200 OK");
+        assert_eq!(head.contains(&"content-encoding: gzip".into()), is_compressed);
+    }
+    for (field, value) in [("backlog_limit", 201), ("keepalive_s", 9), ("keepalive_s", 301)] {
+        let path = format!("/v1/events?{field}={value}");
+        let (status, problem) = user.send_request("GET", &path, "", Value::Null);
+        assert_eq!((status, get_text(&problem, "field")), (400, field.into()));
+    }
+
+    let messages_path = format!("/v1/conversations/{}/messages", id.as_str().unwrap());
+    let message = json!({"text": "queued", "read_sequence": 2, "reply_to_sequence": 1});
+    for (path, body) in [(&*messages_path, message), ("/v1/posts", json!({"text": "queued"}))] {
+        let headers = [("Idempotency-Key", "1"), ("Prefer", "wait=1, return=minimal")];
+        let mut response = user.send_raw_request("POST", path, &headers, &body.to_string());
+        assert_eq!(response.headers()["Preference-Applied"], "return=minimal");
+        assert_eq!((response.status().as_u16(), read_json(&mut response).get("text")), (201, None));
+    }
+    let message = reader.read_event("message");
+    assert_eq!([&message["text"], &message["reply_to_sequence"]], [&json!("queued"), &json!(1)]);
+    assert_eq!(reader.read_event("read")["sequence"], 2);
+    assert_eq!(user.get("/v1/conversations")["items"][0]["unread_count"], 3);
 }

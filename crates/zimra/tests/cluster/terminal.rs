@@ -42,7 +42,7 @@ fn text_returns_byte_for_byte_whatever_the_content_type() {
     assert_eq!(user.send_raw_request("POST", "/v1/posts", &headers, &body).status(), 201);
     assert_eq!(list_texts(&user.get("/v1/feed")), [text]);
 
-    // In a workspace build, the HTTP client decodes gzip itself and removes the header.
+    // The HTTP client decodes gzip itself and removes the header.
     let response = user.send_raw_request("GET", "/v1/feed", &[("Accept-Encoding", "br")], "");
     assert_eq!(response.headers()["Content-Encoding"], "br");
 }

@@ -27,7 +27,14 @@ impl Reader {
     fn open(harness: &mut Harness, key: u64) -> Self {
         let (batches, receiver) = create_buffer();
         let (token, timeout) = (TOKEN, TIMEOUT);
-        harness.send_command(Command::OpenStream { key, token, since: None, timeout, batches });
+        harness.send_command(Command::OpenStream {
+            key,
+            token,
+            since: None,
+            backlog_limit: None,
+            timeout,
+            batches,
+        });
         harness.run_for(20);
         Self { key, batches: receiver, event_count: 0 }
     }

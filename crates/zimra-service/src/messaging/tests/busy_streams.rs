@@ -234,7 +234,9 @@ fn reader_that_takes_one_frame_of_each_subscription_gets_other_conversations_fir
         cluster.advance_time(DELIVERY_TIME);
         let (events, next_cursor) = stream.take_frame().unwrap();
         cursor = next_cursor;
-        events.iter().any(|event| event.body.get_conversation_id() == fixture.conversations[1].1)
+        events
+            .iter()
+            .any(|event| event.body.get_conversation_id() == Some(fixture.conversations[1].1))
     });
     assert!(has_direct_message);
 }

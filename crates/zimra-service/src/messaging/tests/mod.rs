@@ -1,5 +1,6 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod backlog_limits;
 mod busy_streams;
 mod capacity;
 mod deleted_members;
@@ -16,6 +17,7 @@ mod lists;
 mod model;
 mod monotonic_reads;
 mod previews;
+mod queued_sends;
 mod recovery;
 mod refusals;
 mod repeats;
