@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -30,12 +31,18 @@ pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 pub struct SharedState {
     pub(crate) cipher: IdCipher,
     pub(crate) archive: Arc<archive::Holder>,
+    /// Of the post caches of all workers.
+    pub(crate) cache_segment_count: Arc<AtomicUsize>,
 }
 
 impl SharedState {
     /// Creates the state from the cluster's `cipher` and the satellite's `archive` store.
     pub fn new(cipher: IdCipher, archive: Arc<dyn KeyValueStore>) -> Self {
-        Self { cipher, archive: Arc::new(archive::Holder::new(archive)) }
+        Self {
+            cipher,
+            archive: Arc::new(archive::Holder::new(archive)),
+            cache_segment_count: Arc::default(),
+        }
     }
 }
 
@@ -80,7 +87,7 @@ impl Service {
         schedule: Arc<Schedule>,
         shared: SharedState,
     ) -> Self {
-        let publishing = publishing::WorkerState::new(&cluster);
+        let publishing = publishing::WorkerState::new(&cluster, &shared);
         Self(Rc::new(ServiceState {
             host,
             address,

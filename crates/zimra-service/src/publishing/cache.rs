@@ -8,6 +8,8 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -20,6 +22,7 @@ use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
 use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
+use super::cache_budget::CacheBudget;
 use crate::post_bodies::Bodies;
 
 const SEGMENT_BYTES: usize = 256 * 1024;
@@ -53,17 +56,26 @@ pub(super) struct PostCache {
     segments: VecDeque<Segment>,
     /// The number of the oldest segment. Segment numbers wrap.
     first_segment_number: u32,
+    budget: CacheBudget,
+    /// The limit of `budget` when the newest segment was opened.
     max_segment_count: usize,
     tick: u32,
 }
 
 impl PostCache {
-    pub(super) fn new(capacity_bytes: usize) -> Self {
+    /// The caches of `worker_count` workers share `capacity_bytes`, and count their segments in `used_count`.
+    pub(super) fn new(
+        capacity_bytes: usize,
+        worker_count: u8,
+        used_count: Arc<AtomicUsize>,
+    ) -> Self {
+        let budget = CacheBudget::new(used_count, capacity_bytes / SEGMENT_BYTES, worker_count);
         Self {
             shards: std::array::from_fn(|_| HashTable::new()),
             segments: VecDeque::new(),
             first_segment_number: 0,
-            max_segment_count: (capacity_bytes / SEGMENT_BYTES).max(1),
+            max_segment_count: budget.compute_limit(),
+            budget,
             tick: 0,
         }
     }
@@ -218,9 +230,12 @@ impl PostCache {
             previous.bytes.shrink_to_fit();
             previous.keys.shrink_to_fit();
         }
-        if self.segments.len() == self.max_segment_count {
+        self.max_segment_count = self.budget.compute_limit();
+        // A second eviction shrinks the cache, in steps that keep a turn short.
+        for _ in 0..(self.segments.len() + 1).saturating_sub(self.max_segment_count).min(2) {
             self.evict_segment();
         }
+        self.budget.set_usage(self.segments.len() + 1);
         let bytes = Vec::with_capacity(SEGMENT_BYTES);
         self.segments.push_back(Segment { bytes, keys: Vec::new(), creation_tick: self.tick });
     }
@@ -228,6 +243,7 @@ impl PostCache {
     fn evict_segment(&mut self) {
         let _scope = MemoryPart::Caches.enter_scope();
         let Some(segment) = self.segments.pop_front() else { return };
+        self.budget.set_usage(self.segments.len());
         let number = self.first_segment_number;
         self.first_segment_number = number.wrapping_add(1);
         for key in segment.keys {
@@ -263,13 +279,17 @@ mod tests {
         PostVersion { post: PostKey { author, sequence }, revision }
     }
 
+    fn create_cache(segment_count: usize) -> PostCache {
+        PostCache::new(segment_count * SEGMENT_BYTES, 1, Arc::default())
+    }
+
     fn create_body(sequence: u32) -> Vec<u8> {
         sequence.to_le_bytes().repeat(250)
     }
 
     #[test]
     fn lookup_matches_only_the_highest_inserted_revision() {
-        let mut cache = PostCache::new(SEGMENT_BYTES);
+        let mut cache = create_cache(1);
         for (revision, body) in [(0, b"first"), (2, b"third"), (1, b"stale")] {
             cache.insert_post(create_version(1, revision), body);
         }
@@ -281,7 +301,7 @@ mod tests {
 
     #[test]
     fn full_cache_keeps_the_posts_that_are_read() {
-        let mut cache = PostCache::new(8 * SEGMENT_BYTES);
+        let mut cache = create_cache(8);
         for sequence in 0..10_000 {
             cache.insert_post(create_version(sequence, 0), &create_body(sequence));
             let page =
@@ -295,7 +315,7 @@ mod tests {
 
     #[test]
     fn unread_posts_expire_and_release_their_memory() {
-        let mut cache = PostCache::new(8 * SEGMENT_BYTES);
+        let mut cache = create_cache(8);
         cache.insert_post(create_version(1, 0), b"read");
         cache.insert_post(create_version(2, 0), b"unread");
         for _ in 0..EXPIRY_AGE_TICKS {
@@ -312,7 +332,7 @@ mod tests {
 
     #[test]
     fn post_is_exported_once_to_each_destination() {
-        let (mut cache, mut bodies) = (PostCache::new(SEGMENT_BYTES), Bodies::default());
+        let (mut cache, mut bodies) = (create_cache(1), Bodies::default());
         cache.insert_post(create_version(1, 0), b"body");
         for destination in [7, 7, 8] {
             cache.export_post(create_version(1, 0), SatelliteId(destination), &mut bodies);

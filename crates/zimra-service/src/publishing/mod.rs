@@ -5,6 +5,7 @@
 //! successor's cache before a handoff.
 
 mod cache;
+mod cache_budget;
 mod evicted_posts;
 mod feed;
 mod feed_page;
@@ -49,10 +50,10 @@ use replies::{ReadReplyLinks, ReplyLinks};
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
-use crate::Service;
 use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::execute_write;
+use crate::{Service, SharedState};
 
 pub(crate) struct WorkerState {
     cache: RefCell<PostCache>,
@@ -79,9 +80,13 @@ struct Counters {
 }
 
 impl WorkerState {
-    pub(crate) fn new(cluster: &ClusterConfig) -> Self {
+    pub(crate) fn new(cluster: &ClusterConfig, shared: &SharedState) -> Self {
         let satellite_capacity_bytes = (cluster.post_cache_mib as usize) << 20;
-        let cache = PostCache::new(satellite_capacity_bytes / usize::from(cluster.worker_count));
+        let cache = PostCache::new(
+            satellite_capacity_bytes,
+            cluster.worker_count,
+            shared.cache_segment_count.clone(),
+        );
         Self {
             cache: RefCell::new(cache),
             readers: RefCell::default(),
