@@ -11,6 +11,7 @@ use zimra_protocol::{
     Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, SlotTable,
     WorkerAddress,
 };
+use zimra_service::CachedPage;
 
 use crate::ingress::clients::PASSWORD_REQUEST_TIMEOUT;
 
@@ -54,6 +55,11 @@ pub trait Outputs {
     fn send_to_peer(&mut self, to: WorkerAddress, priority: Priority, frame: Bytes);
     /// Sends a frame to a client, unless its connection has closed.
     fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame);
+    /// Answers the request `id` of a client with `page`. A driver may copy its posts on another thread.
+    fn send_page(&mut self, connection: ConnectionId, id: u64, page: CachedPage) {
+        let result = Ok(page.into_response());
+        self.send_to_client(connection, ServerFrame::Response { id, result });
+    }
     /// Answers an [`Input::Admin`].
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>);
     /// Writes and syncs `operations`, then reports [`Input::LogSynced`].

@@ -47,4 +47,4 @@ pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
 pub use proposals::Round;
 pub use zimra_replication::has_log_entries;
-pub use zimra_service::SharedState;
+pub use zimra_service::{CachedPage, SharedState};

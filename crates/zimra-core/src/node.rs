@@ -577,7 +577,7 @@ const _: () = {
     const fn require_send<T: Send>() {}
     require_send::<(CoreConfig, LogRecord, Input, CpuPressure, Slowdown, Round, ReplicaFilter)>();
     require_send::<(DecodeError, ReplicaStatus, GroupStatus, CellState)>();
-    require_send::<(ServerFrame, Error, LogOperation, Job, LeaseEvent)>();
+    require_send::<(ServerFrame, crate::CachedPage, Error, LogOperation, Job, LeaseEvent)>();
 };
 
 impl Drop for NodeCore {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use zimra_core::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
+use zimra_core::{CachedPage, ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{
@@ -17,7 +17,7 @@ use zimra_transport::AcceptedSocket;
 use crate::mailbox::Mailbox;
 use crate::runner::Components;
 use crate::satellite::Satellite;
-use crate::terminals::TerminalShards;
+use crate::terminals::{Reply, TerminalShards};
 use crate::{admin, links};
 
 /// What a worker receives from the other components and threads.
@@ -230,7 +230,11 @@ impl Outputs for WorkerIo<'_> {
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
-        self.terminals.send_frame(connection, frame);
+        self.terminals.send_reply(connection, Reply::Frame(frame));
+    }
+
+    fn send_page(&mut self, connection: ConnectionId, id: u64, page: CachedPage) {
+        self.terminals.send_reply(connection, Reply::Page(id, Some(page)));
     }
 
     fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {

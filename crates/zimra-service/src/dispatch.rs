@@ -69,7 +69,7 @@ impl Service {
     }
 
     /// Answers a feed load synchronously if its home cell is readable and all bodies are cached.
-    pub fn try_handle_request(&self, request: &Request) -> Option<Response> {
+    pub fn try_handle_request(&self, request: &Request) -> Option<publishing::CachedPage> {
         publishing::try_handle_request(self, request)
     }
 

@@ -46,6 +46,7 @@ pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};
 pub use messaging::{StreamCredit, StreamRequest};
 pub use page_position::PagePosition;
+pub use publishing::CachedPage;
 pub use recovery::{CellProgress, CellReplica, KnownCells};
 pub use reply_window::ReplyWindow;
 pub use service::{Service, SharedState};

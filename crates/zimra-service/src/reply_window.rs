@@ -23,8 +23,8 @@ use zimra_protocol::api::{
 use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_FRAME_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionKey, Token, codec};
 
-use crate::Service;
 use crate::accounts::decrypt_session;
+use crate::{CachedPage, Service};
 
 /// An account starts no read while its running reads have reserved this much.
 const MAX_RESERVED_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -48,8 +48,8 @@ const MAX_UNCOUNTED_BYTES: usize = 8 * 1024;
 const MAX_WAITING_READS: usize = 256;
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
-/// A response that the caller sends, or `None` if the window has sent it.
-type ImmediateAnswer = Option<Response>;
+/// A page that the caller sends, or `None` if the window has sent it.
+type ImmediateAnswer = Option<CachedPage>;
 
 /// The flow control of one client connection. Clones share it.
 #[derive(Clone)]
@@ -207,13 +207,19 @@ impl ReplyWindow {
         {
             find_admitted_account()?;
         }
-        let response = service.try_handle_request(request)?;
-        let size_bytes = codec::measure_size(&response);
-        if size_bytes <= MAX_UNCOUNTED_BYTES {
-            return Some(Some(response));
+        let page = service.try_handle_request(request)?;
+        if page.estimate_size() <= MAX_UNCOUNTED_BYTES {
+            return Some(Some(page));
         }
-        let frame = ServerFrame::Response { id, result: Ok(response) };
-        self.send_counted_frame(find_admitted_account()?, frame, size_bytes);
+        let account = find_admitted_account()?;
+        page.prefetch_posts();
+        let response = page.into_response();
+        let size_bytes = codec::measure_size(&response);
+        self.send_counted_frame(
+            account,
+            ServerFrame::Response { id, result: Ok(response) },
+            size_bytes,
+        );
         Some(None)
     }
 

@@ -189,10 +189,7 @@ impl Clients {
         context.drain_prefetched(&mut confirmed, |request, permit| {
             let ClientRequest { connection, id, ref window, .. } = request;
             match window.try_answer_request(&context.service, id, &request.request) {
-                Some(Some(response)) => {
-                    let frame = ServerFrame::Response { id, result: Ok(response) };
-                    outputs.send_to_client(connection, frame);
-                }
+                Some(Some(page)) => outputs.send_page(connection, id, page),
                 Some(None) => {}
                 None => context.start_request(request, permit),
             }

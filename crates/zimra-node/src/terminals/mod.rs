@@ -12,7 +12,7 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use zimra_core::Input;
+use zimra_core::{CachedPage, Input};
 use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::ServerFrame;
 use zimra_transport::{
@@ -26,9 +26,15 @@ use crate::worker;
 /// For each worker. One thread would saturate before the worker does.
 const SHARD_COUNT: usize = 2;
 
-type Replies = Vec<(ConnectionId, ServerFrame)>;
+type Replies = Vec<(ConnectionId, Reply)>;
 type Metrics = Vec<(&'static str, u64)>;
 type MetricsConsumer = Box<dyn FnOnce(Metrics) + Send>;
+
+pub(crate) enum Reply {
+    Frame(ServerFrame),
+    /// The answer to the request with this id, until it is sent.
+    Page(u64, Option<CachedPage>),
+}
 
 pub(crate) enum Message {
     Socket(AcceptedSocket),
@@ -80,7 +86,7 @@ impl Terminals {
             match message {
                 Message::Socket(socket) => endpoint.adopt_socket(socket),
                 Message::Replies(mut replies) => {
-                    replies.iter_mut().for_each(|(id, it)| endpoint.send_to_terminal(*id, it));
+                    encode_replies(endpoint, &mut replies);
                     if is_worker_remote {
                         _ = self.sent_replies.send(replies);
                     }
@@ -91,6 +97,30 @@ impl Terminals {
             }
         }
         endpoint.flush_output();
+    }
+}
+
+/// Each reply's cache misses overlap the encoding of the previous ones.
+fn encode_replies(endpoint: &mut Endpoint, replies: &mut Replies) {
+    const PREFETCH_DISTANCE: usize = 3;
+    for index in 0..replies.len() + PREFETCH_DISTANCE {
+        if let Some((connection, reply)) = replies.get(index) {
+            endpoint.prefetch_connection(*connection);
+            if let Reply::Page(_, Some(page)) = reply {
+                page.prefetch_posts();
+            }
+        }
+        match index.checked_sub(PREFETCH_DISTANCE).map(|it| &mut replies[it]) {
+            Some((connection, Reply::Frame(frame))) => {
+                endpoint.send_to_terminal(*connection, frame)
+            }
+            Some((connection, Reply::Page(id, page))) => {
+                let result = Ok(page.take().expect("a reply is sent once").into_response());
+                endpoint
+                    .send_to_terminal(*connection, &mut ServerFrame::Response { id: *id, result });
+            }
+            None => {}
+        }
     }
 }
 
@@ -166,10 +196,10 @@ impl TerminalShards {
         }
     }
 
-    /// Queues `frame` until [`Self::flush_replies`].
-    pub(crate) fn send_frame(&mut self, connection: zimra_core::ConnectionId, frame: ServerFrame) {
+    /// Queues `reply` until [`Self::flush_replies`].
+    pub(crate) fn send_reply(&mut self, connection: zimra_core::ConnectionId, reply: Reply) {
         let (id, index) = (connection.0 / SHARD_COUNT as u64, connection.0 as usize % SHARD_COUNT);
-        self.shards[index].unsent_replies.push((ConnectionId(id), frame));
+        self.shards[index].unsent_replies.push((ConnectionId(id), reply));
     }
 
     /// Passes the replies of this turn to the shards.

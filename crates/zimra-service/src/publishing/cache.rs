@@ -8,21 +8,21 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
-use smallvec::SmallVec;
 use zimra_protocol::api::Post;
 use zimra_protocol::codec::Encoded;
-use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
 use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
 use super::cache_budget::CacheBudget;
+use super::page_bodies::{PageBodies, SealedSegments, Span};
 use crate::post_bodies::Bodies;
 
 const SEGMENT_BYTES: usize = 256 * 1024;
@@ -45,7 +45,6 @@ struct Location {
 }
 
 struct Segment {
-    bytes: Vec<u8>,
     keys: Vec<PostKey>,
     creation_tick: u32,
 }
@@ -54,6 +53,10 @@ struct Segment {
 pub(super) struct PostCache {
     shards: [HashTable<Location>; SHARD_COUNT],
     segments: VecDeque<Segment>,
+    /// The bodies of all `segments` but the newest.
+    sealed: SealedSegments,
+    /// The bodies of the newest segment.
+    open_bytes: Vec<u8>,
     /// The number of the oldest segment. Segment numbers wrap.
     first_segment_number: u32,
     budget: CacheBudget,
@@ -73,6 +76,8 @@ impl PostCache {
         Self {
             shards: std::array::from_fn(|_| HashTable::new()),
             segments: VecDeque::new(),
+            sealed: Arc::default(),
+            open_bytes: Vec::new(),
             first_segment_number: 0,
             max_segment_count: budget.compute_limit(),
             budget,
@@ -101,18 +106,23 @@ impl PostCache {
         }
     }
 
-    /// Returns the posts of `versions`, or `None` if any is missing.
-    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<Encoded<Vec<Post>>> {
+    pub(super) fn contains_posts(&mut self, versions: &[PostVersion]) -> bool {
         self.prefetch_locations(versions);
-        let mut locations = SmallVec::<[_; DEFAULT_PAGE_ITEMS as usize]>::new();
+        versions.iter().all(|&version| self.find_location(version).is_some())
+    }
+
+    /// Returns the posts of `versions`, or `None` if any is missing.
+    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<PageBodies> {
+        self.prefetch_locations(versions);
+        let (mut spans, mut is_any_near_eviction) = (Vec::with_capacity(versions.len()), false);
         for &version in versions {
-            locations.push(*self.find_location(version)?);
+            let location = *self.find_location(version)?;
+            is_any_near_eviction |= self.is_near_eviction(&location);
+            spans.push(self.get_span(&location));
         }
-        let bodies: SmallVec<[_; DEFAULT_PAGE_ITEMS as usize]> =
-            locations.iter().map(|location| prefetch_value(self.get_body(location))).collect();
-        let page = Encoded::from_items(bodies.into_iter());
-        for (&version, location) in versions.iter().zip(&locations) {
-            if self.is_near_eviction(location) {
+        let page = PageBodies::new(spans, &self.sealed, &self.open_bytes);
+        for &version in versions.iter().filter(|_| is_any_near_eviction) {
+            if self.find_location(version).copied().is_some_and(|it| self.is_near_eviction(&it)) {
                 self.get_post(version);
             }
         }
@@ -177,9 +187,13 @@ impl PostCache {
         location.segment_number.wrapping_sub(self.first_segment_number) as usize
     }
 
+    fn get_span(&self, location: &Location) -> Span {
+        let Location { offset_bytes, length_bytes, .. } = *location;
+        Span { segment_index: self.get_segment_index(location) as u32, offset_bytes, length_bytes }
+    }
+
     fn get_body(&self, location: &Location) -> &[u8] {
-        let bytes = &self.segments[self.get_segment_index(location)].bytes;
-        &bytes[location.offset_bytes as usize..][..location.length_bytes.into()]
+        self.get_span(location).get_body(&self.sealed, &self.open_bytes)
     }
 
     fn is_near_eviction(&self, location: &Location) -> bool {
@@ -202,7 +216,7 @@ impl PostCache {
         let has_room = self.segments.back().is_some_and(|segment| {
             let overhead_bytes = (segment.keys.len() + 1) * ENTRY_OVERHEAD_BYTES;
             segment.creation_tick == self.tick
-                && segment.bytes.len() + body.len() + overhead_bytes <= SEGMENT_BYTES
+                && self.open_bytes.len() + body.len() + overhead_bytes <= SEGMENT_BYTES
         });
         if !has_room {
             self.open_segment();
@@ -213,11 +227,11 @@ impl PostCache {
             post: version.post,
             revision: version.revision,
             segment_number: self.first_segment_number.wrapping_add(index as u32),
-            offset_bytes: segment.bytes.len() as u32,
+            offset_bytes: self.open_bytes.len() as u32,
             length_bytes,
             last_export: None,
         };
-        segment.bytes.extend_from_slice(body);
+        self.open_bytes.extend_from_slice(body);
         segment.keys.push(version.post);
         let is_same_post = |other: &Location| other.post == version.post;
         self.get_shard(version.post)
@@ -227,7 +241,8 @@ impl PostCache {
 
     fn open_segment(&mut self) {
         if let Some(previous) = self.segments.back_mut() {
-            previous.bytes.shrink_to_fit();
+            let bytes = mem::take(&mut self.open_bytes).into_boxed_slice();
+            Arc::make_mut(&mut self.sealed).push_back(bytes.into());
             previous.keys.shrink_to_fit();
         }
         self.max_segment_count = self.budget.compute_limit();
@@ -236,13 +251,16 @@ impl PostCache {
             self.evict_segment();
         }
         self.budget.set_usage(self.segments.len() + 1);
-        let bytes = Vec::with_capacity(SEGMENT_BYTES);
-        self.segments.push_back(Segment { bytes, keys: Vec::new(), creation_tick: self.tick });
+        self.open_bytes = Vec::with_capacity(SEGMENT_BYTES);
+        self.segments.push_back(Segment { keys: Vec::new(), creation_tick: self.tick });
     }
 
     fn evict_segment(&mut self) {
         let _scope = MemoryPart::Caches.enter_scope();
         let Some(segment) = self.segments.pop_front() else { return };
+        if Arc::make_mut(&mut self.sealed).pop_front().is_none() {
+            self.open_bytes = Vec::new();
+        }
         self.budget.set_usage(self.segments.len());
         let number = self.first_segment_number;
         self.first_segment_number = number.wrapping_add(1);
@@ -307,10 +325,25 @@ mod tests {
             let page =
                 cache.get_page(&[create_version(0, 0), create_version(sequence, 0)]).unwrap();
             let expected = [vec![2], create_body(0), create_body(sequence)].concat();
-            assert_eq!(page.as_bytes(), expected);
+            assert_eq!(page.encode_posts().as_bytes(), expected);
         }
         assert_eq!(cache.get_size_bytes(), 8 * SEGMENT_BYTES);
         assert_eq!(cache.get_post(create_version(1, 0)), None);
+    }
+
+    #[test]
+    fn page_keeps_its_bodies_after_their_eviction() {
+        let mut cache = create_cache(8);
+        let insert_posts = |cache: &mut PostCache, sequences: std::ops::Range<u32>| {
+            sequences.for_each(|it| cache.insert_post(create_version(it, 0), &create_body(it)))
+        };
+        insert_posts(&mut cache, 0..600);
+        let sequences = [599, 1, 598, 300];
+        let page = cache.get_page(&sequences.map(|it| create_version(it, 0))).unwrap();
+        insert_posts(&mut cache, 600..5000);
+        assert!(!cache.contains_posts(&[create_version(599, 0)]));
+        let expected = [vec![4], sequences.map(create_body).concat()].concat();
+        assert_eq!(page.encode_posts().as_bytes(), expected);
     }
 
     #[test]

@@ -6,10 +6,10 @@ use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, Error, WorkClass};
 
 use super::evicted_posts::{EvictedPosition, continue_page, is_continued};
-use super::feed_page::{SelectedPage, build_response, select_page};
+use super::feed_page::{SelectedPage, build_page, select_page};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::readers::{ACTIVITY_S, Activation};
-use super::{add_count, warming};
+use super::{CachedPage, add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
 use crate::reachability::PageRead;
@@ -21,7 +21,7 @@ pub(crate) fn prefetch_reader(service: &Service, reader: AccountKey) {
 }
 
 /// Answers a feed load whose bodies are all cached. Errors are left to [`get_feed`].
-pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option<Response> {
+pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option<CachedPage> {
     let Operation::Post(PostRequest::GetFeed { position, limit }) = request.operation else {
         return None;
     };
@@ -32,7 +32,7 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     }
     let items = service.publishing.cache.borrow_mut().get_page(&page.entries.items)?;
     record_load(service, session.account);
-    Some(build_response(service, session.account, page, items))
+    Some(CachedPage(build_page(service, session.account, page, items)))
 }
 
 pub(super) async fn get_feed(
@@ -62,7 +62,7 @@ pub(super) async fn get_feed(
         continue_page(service, reader, evicted_start, check_limit(limit)?, &mut loaded).await?;
     }
     let items = Encoded::from_items(loaded.bodies.iter().map(Encoded::as_bytes));
-    Ok(build_response(service, reader, loaded.page, items))
+    Ok(Response::Feed(build_page(service, reader, loaded.page, items)))
 }
 
 /// Keeps `reader` active, and returns whether it was inactive.
@@ -117,18 +117,13 @@ async fn load_page(
         };
 
         let cache = &service.publishing.cache;
-        let cached: Vec<_> = page
-            .entries
-            .items
-            .iter()
-            .map(|&version| cache.borrow_mut().get_post(version))
-            .collect();
-        if permit.is_none() && cached.iter().any(Option::is_none) {
+        if permit.is_none() && !cache.borrow_mut().contains_posts(&page.entries.items) {
             // Other loads may fetch some of the posts meanwhile.
-            drop(cached);
             permit = Some(service.host.admit_work(class, reader.cell).await?);
             continue;
         }
+        let versions = page.entries.items.iter();
+        let cached = Vec::from_iter(versions.map(|&it| cache.borrow_mut().get_post(it)));
         let fetched = match fetch_missing_posts(service, position, &page, &cached).await? {
             PageRead::Complete(posts) => posts,
             PageRead::Truncated(item_count) => {

@@ -1,7 +1,6 @@
 //! Selects the references of a feed page by its cursor, and encodes the page's own cursors.
 
-use zimra_protocol::api::{self, Post, Response, SyncPosition};
-use zimra_protocol::codec::Encoded;
+use zimra_protocol::api::{self, SyncPosition};
 use zimra_protocol::{AccountKey, Cursor, CursorKind, Error, ErrorCode, PostId};
 use zimra_social::CellState;
 use zimra_social::publishing::{FeedPage, FeedRange};
@@ -80,24 +79,24 @@ pub(super) fn select_page(
 }
 
 #[inline]
-pub(super) fn build_response(
+pub(super) fn build_page<Items>(
     service: &Service,
     reader: AccountKey,
     page: SelectedPage,
-    items: Encoded<Vec<Post>>,
-) -> Response {
+    items: Items,
+) -> api::FeedPage<Items> {
     let SelectedPage { entries, evicted_cursor, removal_count, removed_post_ids } = page;
     let encrypt = |bits| service.shared.cipher.encrypt_cursor(CursorKind::Feed, reader, bits);
     let since = entries.newer_boundary;
     let next_bits =
         entries.older_boundary.map(|boundary| PagePosition { boundary, since }.to_bits());
-    Response::Feed(api::FeedPage {
+    api::FeedPage {
         items,
         next_cursor: next_bits.map(encrypt).or(evicted_cursor),
         since_cursor: encrypt(encode_since(since, removal_count)),
         has_more: entries.has_more || evicted_cursor.is_some(),
         removed_post_ids,
-    })
+    }
 }
 
 /// Keeps the lowest 29 bits of `removal_count`.

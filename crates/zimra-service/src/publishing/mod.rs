@@ -12,6 +12,7 @@ mod feed_page;
 mod fetch;
 mod lists;
 mod notices;
+mod page_bodies;
 mod pending;
 mod pending_follows;
 mod posts;
@@ -40,6 +41,7 @@ use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, Sh
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
+pub use page_bodies::CachedPage;
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 pub(crate) use pending_follows::is_follow_pending;

@@ -111,7 +111,7 @@ impl TestCluster {
             return access_service.handle_request(request, 0).await;
         };
         let handle_request = async |service: Service| match service.try_handle_request(request) {
-            Some(response) => Ok(response),
+            Some(page) => Ok(page.into_response()),
             None => service.handle_request(request, 0).await,
         };
         self.world.run_on_holder(cell, handle_request).await

@@ -123,7 +123,8 @@ impl Endpoint {
         }
     }
 
-    pub(in crate::satellite) fn prefetch_connection(&self, id: ConnectionId) {
+    /// Starts loading the state of the connection `id` into the processor's cache.
+    pub fn prefetch_connection(&self, id: ConnectionId) {
         self.connections.get(&id).map(|connection| prefetch_value(&**connection));
     }
 
