@@ -5,7 +5,7 @@ use std::time::Duration;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::import::ImportBatch;
-use zimra_protocol::{CellId, Error, MonotonicTime, Priority, SatelliteId, Token};
+use zimra_protocol::{CellId, Error, MonotonicTime, Priority, SatelliteId, Token, WorkClass};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
 use crate::validation::create_field_error;
@@ -38,13 +38,19 @@ impl Service {
         Some(self.shared.cipher.decrypt_session(token.session_id)?.account.cell)
     }
 
-    /// Starts loading the accounts of the next `requests` into the processor's cache.
-    pub fn prefetch_requests<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
-        let requests = PrefetchBatch::from_iter(requests.filter_map(|request| {
+    /// Starts loading the accounts of the next `requests` into the processor's cache. Of feed
+    /// loads that are not `is_confirmed`, it loads only the cells: their answers follow a round trip later.
+    pub fn prefetch_requests<'a>(
+        &self,
+        requests: impl Iterator<Item = &'a Request>,
+        is_confirmed: bool,
+    ) {
+        let mut requests = PrefetchBatch::from_iter(requests.filter_map(|request| {
             let account = self.shared.cipher.decrypt_session(request.token?.session_id)?.account;
             Some((account, &request.operation))
         }));
         self.host.prefetch_cells(&mut requests.iter().map(|(account, _)| account.cell));
+        requests.retain(|(_, it)| is_confirmed || it.get_work_class() != WorkClass::CachedRead);
         let callers =
             PrefetchBatch::from_iter(requests.iter().filter_map(|&(account, operation)| {
                 let state = self.host.peek_cell(account.cell)?;

@@ -162,7 +162,7 @@ impl Clients {
         let context = &self.context;
         context.scheduler.refuse_overdue(|request, delay| context.refuse_request(request, delay));
         context.scheduler.start_queued(&mut self.admitted);
-        context.drain_prefetched(&mut self.admitted, |request, permit| {
+        context.drain_prefetched(&mut self.admitted, false, |request, permit| {
             match context.create_feed_ticket(&request.request) {
                 Some(ticket) => {
                     let mut engine = context.groups.engine.borrow_mut();
@@ -186,7 +186,7 @@ impl Clients {
         unconfirmed
             .into_iter()
             .for_each(|(request, permit)| context.start_request(request, permit));
-        context.drain_prefetched(&mut confirmed, |request, permit| {
+        context.drain_prefetched(&mut confirmed, true, |request, permit| {
             let ClientRequest { connection, id, ref window, .. } = request;
             match window.try_answer_request(&context.service, id, &request.request) {
                 Some(Some(page)) => outputs.send_page(connection, id, page),
@@ -251,12 +251,13 @@ impl RequestContext {
     fn drain_prefetched(
         &self,
         requests: &mut Vec<(ClientRequest, Permit)>,
+        is_confirmed: bool,
         mut handle_request: impl FnMut(ClientRequest, Permit),
     ) {
         let mut requests = requests.drain(..);
         while let length @ 1.. = requests.len().min(PREFETCH_BATCH_LENGTH) {
             let batch = &requests.as_slice()[..length];
-            self.service.prefetch_requests(batch.iter().map(|(it, _)| &it.request));
+            self.service.prefetch_requests(batch.iter().map(|(it, _)| &it.request), is_confirmed);
             for (request, permit) in requests.by_ref().take(length) {
                 handle_request(request, permit);
             }
