@@ -1,6 +1,6 @@
 //! [`Stream`]: TLS over a non-blocking socket, with one system call per read and per flush.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::mem;
 
 use mio::net::TcpStream;
@@ -108,7 +108,7 @@ impl Stream {
         }
         loop {
             while self.tls.wants_write() {
-                *sent_bytes += self.tls.write_tls(&mut self.socket)? as u64;
+                *sent_bytes += self.tls.write_tls(&mut SocketWriter(&self.socket))? as u64;
             }
             if self.count_unsent_bytes() == 0 {
                 return Ok(());
@@ -130,6 +130,26 @@ impl Stream {
     /// Frees the output buffer if it is empty.
     pub(super) fn release_output(&mut self) {
         release_if_empty(&mut self.output);
+    }
+}
+
+/// Writes a single record with `send`, which skips the file layer that `writev` passes.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match slices {
+            [bytes] => self.0.write(bytes),
+            _ => self.0.write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
