@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use rustls::client::UnbufferedClientConnection;
 use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
@@ -18,6 +19,8 @@ const MIN_READ_BYTES: usize = 14 * 1024;
 const MAX_RECORD_BYTES: usize = 16 * 1024;
 /// Covers a record's header and tag, and a key update before it.
 const MAX_RECORD_OVERHEAD_BYTES: usize = 128;
+/// Linux keeps delaying its acknowledgements until one has waited this long for a write.
+const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(40);
 
 pub(super) struct TlsStream {
     socket: TcpStream,
@@ -25,6 +28,7 @@ pub(super) struct TlsStream {
     input: Vec<u8>,
     /// Ciphertext that the socket has not taken yet.
     output: Vec<u8>,
+    last_write_at: Option<Instant>,
     session: UnbufferedClientConnection,
 }
 
@@ -37,7 +41,13 @@ impl TlsStream {
     ) -> Result<Self, TransportError> {
         let session =
             UnbufferedClientConnection::new(tls.client.clone(), Role::Host.to_server_name())?;
-        let mut stream = Self { socket, input: Vec::new(), output: preamble.into(), session };
+        let mut stream = Self {
+            socket,
+            input: Vec::new(),
+            output: preamble.into(),
+            last_write_at: None,
+            session,
+        };
         stream.process_records(&[], &mut Vec::new())?;
         Ok(stream)
     }
@@ -76,7 +86,10 @@ impl TlsStream {
     /// Queues `plaintext` for the next [`Self::poll_flush`]. The handshake must be complete.
     pub(super) fn encrypt_bytes(&mut self, plaintext: &[u8]) -> Result<(), TransportError> {
         // After a pause, Linux would acknowledge the reply at once instead of with the next request.
-        self.socket.set_quickack(false)?;
+        let now = Instant::now();
+        if self.last_write_at.replace(now).is_none_or(|it| now - it >= DELAYED_ACK_TIMEOUT) {
+            self.socket.set_quickack(false)?;
+        }
         // `poll_read` leaves no whole record, so nothing is received here.
         self.process_records(plaintext, &mut Vec::new())
     }
