@@ -8,7 +8,7 @@
 //! | `listener` | accepts sockets, and passes each to the service that it names |
 //! | `workers` | runs the links to other satellites, and while light also all workers with their terminals |
 //! | `worker-N` | runs worker `N` and possibly others, with their terminals, while the satellite is busy |
-//! | `terminals-N` | two threads that run the terminals of `worker-N`, while that is busy |
+//! | `terminals-N` | runs terminals of worker `N` and possibly of others, while their workers are busy |
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
 //! | `slots` | stores a change of the slot table, and then ends |

@@ -24,6 +24,7 @@ use crate::mailbox::Mailbox;
 use crate::runner::{Components, Owner, Runner, RunnerMetrics, ThreadLoads};
 use crate::slots::StoredSlots;
 use crate::sync_progress::SyncProgress;
+use crate::terminals::{self, SHARD_COUNT, ShardId};
 use crate::threads::Threads;
 use crate::worker::{self, Worker};
 
@@ -68,6 +69,8 @@ pub(crate) struct Satellite {
     is_draining: AtomicBool,
     is_disk_full: Arc<AtomicBool>,
     workers: Arc<[LazyComponent<worker::Message>]>,
+    /// By worker.
+    terminals: Vec<[Arc<Mailbox<terminals::Message>>; SHARD_COUNT]>,
     pub(crate) links: LazyComponent<links::Message>,
     admin: LazyComponent<admin::Message>,
 }
@@ -147,6 +150,7 @@ impl Satellite {
             runner_metrics: RunnerMetrics::default(),
             thread_loads: ThreadLoads::default(),
             slots_directory: data_directory.get_slots_directory(),
+            terminals: workers.iter().map(|_| Default::default()).collect(),
             links,
             admin: LazyComponent::new(),
             cluster,
@@ -214,6 +218,9 @@ impl Satellite {
             Owner::Links => self.start_links().send_message(links::Message::Components(components)),
             Owner::Worker(index) => (self.workers[usize::from(index)].mailbox)
                 .send_message(worker::Message::Components(components)),
+            Owner::Terminals(id) => self
+                .get_terminals_mailbox(id)
+                .send_message(terminals::Message::Components(components)),
         }
     }
 
@@ -222,7 +229,12 @@ impl Satellite {
         !match owner {
             Owner::Links => self.links.mailbox.is_pending(),
             Owner::Worker(index) => self.workers[usize::from(index)].mailbox.is_pending(),
+            Owner::Terminals(id) => self.get_terminals_mailbox(id).is_pending(),
         }
+    }
+
+    pub(crate) fn get_terminals_mailbox(&self, id: ShardId) -> &Arc<Mailbox<terminals::Message>> {
+        &self.terminals[usize::from(id.worker_index)][id.index]
     }
 
     /// Starts the thread of the links unless it is running, and returns their mailbox.

@@ -158,8 +158,8 @@ impl Worker {
     }
 
     fn adopt_socket(&mut self, socket: AcceptedSocket) -> Option<Components> {
-        let network = &self.satellite.network;
-        let terminals = self.terminals.adopt_socket(socket, network, self.index, &self.mailbox)?;
+        let terminals =
+            self.terminals.adopt_socket(socket, &self.satellite, self.index, &self.mailbox)?;
         Some(Components { terminals: vec![terminals], ..Components::default() })
     }
 

@@ -5,8 +5,8 @@
 //!
 //! A light satellite runs all on one thread, where they share each wake-up, write and log sync. When
 //! that is busy, all workers leave it with their terminals, so that no frame waits for a worker's turn.
-//! A busy thread of workers gives half of them to a new one, and that of a single worker gives each of
-//! its terminals a thread. A light thread passes its components to one that has room, and ends.
+//! A busy thread of workers or of terminals gives half of them to a new one, and that of a single worker
+//! gives its terminals away. A light thread passes its components to one that has room, and ends.
 
 #[cfg(test)]
 mod tests;
@@ -37,7 +37,7 @@ const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
 /// How often a core can advance in one turn: for its input, a local call, and a local reply.
 const MAX_PASS_COUNT: usize = 3;
 
-/// Terminals run on the thread of their worker, or alone.
+/// Terminals run on the thread of their worker, or on one that has only terminals.
 #[derive(Default)]
 pub(crate) struct Components {
     pub(crate) links: Option<Links>,
@@ -46,10 +46,12 @@ pub(crate) struct Components {
 }
 
 impl Components {
-    /// Returns `None` for lone terminals.
-    fn get_owner(&self) -> Option<Owner> {
-        let first_worker = self.workers.first().map(|worker| Owner::Worker(worker.index));
-        self.links.as_ref().map(|_| Owner::Links).or(first_worker)
+    fn get_owner(&self) -> Owner {
+        match (&self.links, self.workers.first(), self.terminals.first()) {
+            (None, Some(worker), _) => Owner::Worker(worker.index),
+            (None, None, Some(terminals)) => Owner::Terminals(terminals.id),
+            _ => Owner::Links,
+        }
     }
 
     fn count_components(&self) -> (usize, usize) {
@@ -57,9 +59,8 @@ impl Components {
     }
 
     fn record_load(&self, thread_loads: &ThreadLoads, load: f64) {
-        if let Some(owner) = self.get_owner() {
-            thread_loads.record_load(owner, self.workers.iter().map(|it| it.index).collect(), load);
-        }
+        let worker_indexes = self.workers.iter().map(|it| it.index).collect();
+        thread_loads.record_load(self.get_owner(), worker_indexes, load);
     }
 
     /// Returns when the first of the pending mailboxes became pending.
@@ -124,7 +125,7 @@ impl Runner {
         self.adopt_components(components);
         let mut utilization = self.reset_utilization();
         let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
-        let target = loop {
+        loop {
             if let Some(pressure) = self.poll_meter(&mut meter) {
                 stolen_share = pressure.stolen_share;
             }
@@ -149,16 +150,11 @@ impl Runner {
                     self.split_thread();
                     utilization = self.reset_utilization();
                 }
-                Some(Load::Mean(load)) => {
-                    if let Some(target) = self.select_merge_target(load) {
-                        break target;
-                    }
-                }
-                None => {}
+                Some(Load::Mean(load)) if self.merge_thread(load) => break,
+                Some(Load::Mean(_)) | None => {}
             }
-        };
+        }
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
-        satellite.send_components(target, self.components);
         Ok(())
     }
 
@@ -193,48 +189,52 @@ impl Runner {
         self.components.terminals.extend(terminals);
     }
 
-    /// Moves components to new threads. A process that is out of file descriptors keeps them here.
+    /// Moves components to a new thread. A process that is out of file descriptors keeps them here.
     fn split_thread(&mut self) {
         let Components { links, workers, terminals } = &mut self.components;
-        let moved_worker_count = if links.is_some() { workers.len() } else { workers.len() / 2 };
-        let new_thread_count = match (moved_worker_count, workers.len()) {
-            (0, 0) => 0,
-            (0, _) => terminals.len(),
-            _ => 1,
+        let (moved_worker_count, moved_shard_count) = match (links.is_some(), workers.len()) {
+            (true, count) => (count, 0),
+            (false, 0) => (0, terminals.len() / 2),
+            (false, 1) => (0, terminals.len()),
+            (false, count) => (count / 2, 0),
         };
-        for _ in 0..new_thread_count {
-            let Ok(runner) = Self::new(self.satellite.clone()) else { return };
-            let moved_workers = workers.split_off(workers.len() - moved_worker_count);
-            let mut moved = Components { workers: moved_workers, ..Components::default() };
-            let name = if let Some(first) = moved.workers.first() {
-                let is_moved = |index| moved.workers.iter().any(|worker| worker.index == index);
-                moved.terminals.extend(terminals.extract_if(.., |it| is_moved(it.worker_index)));
-                format!("worker-{}", first.index)
-            } else {
-                moved.terminals.extend(terminals.pop());
-                format!("terminals-{}", workers[0].index)
-            };
-            self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
+        if moved_worker_count + moved_shard_count == 0 {
+            return;
         }
+        let Ok(runner) = Self::new(self.satellite.clone()) else { return };
+        let workers = workers.split_off(workers.len() - moved_worker_count);
+        let mut shards = terminals.split_off(terminals.len() - moved_shard_count);
+        let is_moved = |index| workers.iter().any(|worker| worker.index == index);
+        shards.extend(terminals.extract_if(.., |it| is_moved(it.id.worker_index)));
+        let name = match workers.first() {
+            Some(worker) => format!("worker-{}", worker.index),
+            None => format!("terminals-{}", shards[0].id.worker_index),
+        };
+        let moved = Components { links: None, workers, terminals: shards };
+        self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
     }
 
-    /// Publishes the thread's `load`. Returns the thread that takes its components, if any.
-    fn select_merge_target(&self, load: f64) -> Option<Owner> {
+    /// Publishes the thread's `load`, and passes its components to threads that have room for them.
+    /// Returns whether it did.
+    fn merge_thread(&mut self, load: f64) -> bool {
         let Self { satellite, components, .. } = self;
-        components.record_load(&satellite.thread_loads, load);
-        match (components.get_owner(), &components.terminals[..]) {
-            (Some(owner @ Owner::Worker(_)), _) => {
-                satellite.thread_loads.merge_workers(owner, |it| satellite.is_running(it))
+        let (owner, loads) = (components.get_owner(), &satellite.thread_loads);
+        components.record_load(loads, load);
+        let worker_indexes =
+            Vec::from_iter(components.terminals.iter().map(|it| it.id.worker_index));
+        // Terminals must go on refusing the requests for a worker that is blocked.
+        if matches!(owner, Owner::Terminals(_))
+            && worker_indexes.iter().all(|&index| satellite.is_running(Owner::Worker(index)))
+            && loads.return_terminals(owner, &worker_indexes)
+        {
+            for (shard, index) in components.terminals.drain(..).zip(worker_indexes) {
+                let moved = Components { terminals: vec![shard], ..Components::default() };
+                satellite.send_components(Owner::Worker(index), moved);
             }
-            // Terminals must go on refusing the requests for a worker that is blocked.
-            (None, [Terminals { worker_index, .. }]) => {
-                let target = Owner::Worker(*worker_index);
-                let merge_terminals =
-                    || satellite.thread_loads.merge_terminals(*worker_index, load);
-                (satellite.is_running(target) && merge_terminals()).then_some(target)
-            }
-            _ => None,
+            return true;
         }
+        let target = loads.merge_thread(owner, |it| satellite.is_running(it));
+        target.map(|target| satellite.send_components(target, mem::take(components))).is_some()
     }
 
     /// Waits at most until `deadline`, reads, advances the cores, submits their log batches together
@@ -257,7 +257,7 @@ impl Runner {
         drop(worker_scope);
         let Components { links, terminals, .. } = &mut self.components;
         links.iter_mut().for_each(|links| links.write_output(&mut self.arrivals));
-        terminals.iter_mut().for_each(|terminals| terminals.write_output(is_worker_remote));
+        terminals.iter_mut().for_each(|it| it.write_output(is_worker_remote, &mut self.arrivals));
         for components in mem::take(&mut self.arrivals) {
             self.adopt_components(components);
         }

@@ -16,15 +16,24 @@ use zimra_core::{CachedPage, Input};
 use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::ServerFrame;
 use zimra_transport::{
-    AcceptedSocket, ConnectionId, Endpoint, Event, Network, Service, read_monotonic_clock,
+    AcceptedSocket, ConnectionId, Endpoint, Event, Service, read_monotonic_clock,
 };
 
 use self::inbox::Inbox;
 use crate::mailbox::Mailbox;
+use crate::runner::Components;
+use crate::satellite::Satellite;
 use crate::worker;
 
 /// For each worker. One thread would saturate before the worker does.
-const SHARD_COUNT: usize = 2;
+pub(crate) const SHARD_COUNT: usize = 2;
+
+/// Names one [`Terminals`] of a satellite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ShardId {
+    pub(crate) worker_index: u8,
+    pub(crate) index: usize,
+}
 
 type Replies = Vec<(ConnectionId, Reply)>;
 type Metrics = Vec<(&'static str, u64)>;
@@ -41,10 +50,12 @@ pub(crate) enum Message {
     Replies(Replies),
     /// The component appends its own metrics, and passes all to the consumer.
     Metrics(Metrics, MetricsConsumer),
+    /// They are to run on the thread of these terminals.
+    Components(Box<Components>),
 }
 
 pub(crate) struct Terminals {
-    pub(crate) worker_index: u8,
+    pub(crate) id: ShardId,
     pub(crate) mailbox: Arc<Mailbox<Message>>,
     pub(crate) endpoint: Endpoint,
     worker_mailbox: Arc<Mailbox<worker::Message>>,
@@ -76,8 +87,9 @@ impl Terminals {
     }
 
     /// Writes the worker's replies. If `is_worker_remote`, they return to the worker's thread to be
-    /// freed, so that its allocator cache can reuse their memory.
-    pub(crate) fn write_output(&mut self, is_worker_remote: bool) {
+    /// freed, so that its allocator cache can reuse their memory. Appends the components for this
+    /// thread to `arrivals`.
+    pub(crate) fn write_output(&mut self, is_worker_remote: bool, arrivals: &mut Vec<Components>) {
         let endpoint = &mut self.endpoint;
         if !self.mailbox.take_messages(&mut self.messages) && endpoint.is_idle() {
             return;
@@ -91,6 +103,7 @@ impl Terminals {
                         _ = self.sent_replies.send(replies);
                     }
                 }
+                Message::Components(components) => arrivals.push(*components),
                 Message::Metrics(metrics, consumer) => {
                     consumer([metrics, endpoint.list_metrics()].concat())
                 }
@@ -147,17 +160,18 @@ impl TerminalShards {
     pub(crate) fn adopt_socket(
         &mut self,
         socket: AcceptedSocket,
-        network: &Arc<Network>,
+        satellite: &Satellite,
         worker_index: u8,
         worker_mailbox: &Arc<Mailbox<worker::Message>>,
     ) -> Option<Terminals> {
         let (index, mut terminals) = (self.socket_count % SHARD_COUNT, None);
         if index == self.shards.len() {
+            let id = ShardId { worker_index, index };
             let (reply_sender, sent_replies) = mpsc::channel();
             let Terminals { mailbox, inbox, .. } = terminals.insert(Terminals {
-                worker_index,
-                mailbox: Arc::default(),
-                endpoint: Endpoint::new(network.clone(), Service::Worker(worker_index)),
+                id,
+                mailbox: satellite.get_terminals_mailbox(id).clone(),
+                endpoint: Endpoint::new(satellite.network.clone(), Service::Worker(worker_index)),
                 worker_mailbox: worker_mailbox.clone(),
                 inbox: Arc::default(),
                 sent_replies: reply_sender,
