@@ -12,8 +12,10 @@ use zimra_storage::{Replay, SatelliteDirectory, Wal, WalConfig};
 /// The position of the checksum that ends a segment's header.
 const HEADER_CHECKSUM_OFFSET: usize = 12;
 const VERSION_OFFSET: usize = 8;
-/// The size to which a batch is padded, except in a segment of version 1.
+/// The size to which a batch is padded in version 2, and the first batch in version 3.
 const BLOCK_BYTES: usize = 4096;
+/// What follows the first batch in version 3.
+const TAIL_COPY_BYTES: usize = 4 * BLOCK_BYTES;
 
 static FIRST_SEGMENT_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
     let record = LogRecord { group: GroupId::Directory(0), payload: Bytes::new() };
@@ -56,7 +58,7 @@ pub fn repair_checksums(segment: &mut [u8]) -> usize {
         Some(u32::from_le_bytes(*segment.get(offset..)?.first_chunk()?))
     };
     let mut checksum = read_field(segment, HEADER_CHECKSUM_OFFSET).unwrap_or_default();
-    let alignment = if read_field(segment, VERSION_OFFSET) == Some(1) { 1 } else { BLOCK_BYTES };
+    let version = read_field(segment, VERSION_OFFSET);
     let mut offset = HEADER_CHECKSUM_OFFSET + 4;
     let mut used_bytes = offset;
     while let Some(length @ 1..) = read_field(segment, offset + 4)
@@ -67,7 +69,12 @@ pub fn repair_checksums(segment: &mut [u8]) -> usize {
         hasher.update(covered);
         checksum = hasher.finalize();
         segment[offset..][..4].copy_from_slice(&checksum.to_le_bytes());
-        (used_bytes, offset) = (end, end.next_multiple_of(alignment));
+        used_bytes = end;
+        offset = match version {
+            Some(2) => end.next_multiple_of(BLOCK_BYTES),
+            Some(3) if offset < BLOCK_BYTES => end.next_multiple_of(BLOCK_BYTES) + TAIL_COPY_BYTES,
+            _ => end,
+        };
     }
     used_bytes
 }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -33,9 +34,18 @@ pub(crate) fn enable_direct_io(file: &File) {
 pub(crate) fn read_from_disk(
     path: &Path,
     limit_bytes: u64,
-    visit_chunk: impl FnMut(&[u8]),
+    mut visit_chunk: impl FnMut(&[u8]),
 ) -> Result<(), StorageError> {
-    match read_chunks(path, limit_bytes, visit_chunk) {
+    read_range_from_disk(path, 0..limit_bytes, |chunk| visit_chunk(chunk))
+}
+
+/// Like [`read_from_disk`], for a `range` that starts at a block.
+pub(crate) fn read_range_from_disk(
+    path: &Path,
+    range: Range<u64>,
+    visit_chunk: impl FnMut(&mut [u8]),
+) -> Result<(), StorageError> {
+    match read_chunks(path, range, visit_chunk) {
         Err(error) if error.kind() == ErrorKind::NotFound || is_media_error(&error) => Ok(()),
         result => result.describe_error("read", path),
     }
@@ -43,15 +53,15 @@ pub(crate) fn read_from_disk(
 
 fn read_chunks(
     path: &Path,
-    limit_bytes: u64,
-    mut visit_chunk: impl FnMut(&[u8]),
+    range: Range<u64>,
+    mut visit_chunk: impl FnMut(&mut [u8]),
 ) -> io::Result<()> {
     let file = File::open(path)?;
     enable_direct_io(&file);
-    let end_offset = limit_bytes.min(file.metadata()?.len());
+    let end_offset = range.end.min(file.metadata()?.len());
     let mut buffer = vec![0; READ_BYTES + BLOCK_BYTES];
     let alignment = buffer.as_ptr().align_offset(BLOCK_BYTES);
-    let mut offset = 0;
+    let mut offset = range.start;
     while offset < end_offset {
         let chunk_bytes = (end_offset - offset).min(READ_BYTES as u64) as usize;
         let blocks = &mut buffer[alignment..][..chunk_bytes.next_multiple_of(BLOCK_BYTES)];
@@ -59,7 +69,7 @@ fn read_chunks(
         if byte_count == 0 {
             break;
         }
-        visit_chunk(&blocks[..byte_count]);
+        visit_chunk(&mut blocks[..byte_count]);
         offset += byte_count as u64;
     }
     Ok(())

@@ -8,12 +8,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec;
 
+use super::tail_copy::{self, TAIL_COPY_BYTES, TailCopy};
 use crate::verification::BLOCK_BYTES;
 
 const MAGIC: &[u8; 8] = b"ZIMRAWAL";
-/// The version of directory formats 1 to 3, whose batches have no padding.
-const UNPADDED_VERSION: u32 = 1;
-const SEGMENT_VERSION: u32 = 2;
+/// Earlier versions have no tail copy. The batches of version 1 are never padded, and those of 2 always.
+const SEGMENT_VERSION: u32 = 3;
 const FIELD_BYTES: usize = size_of::<u32>();
 
 /// The checksum of a batch, which covers all earlier batches too.
@@ -58,35 +58,45 @@ pub(super) struct DecodedSegment<B> {
     pub(super) checksums: Vec<Checksum>,
     /// The offset after the last batch.
     pub(super) end_offset: usize,
-    /// The size of the padding before `end_offset`.
-    pub(super) padding_bytes: usize,
+    pub(super) tail_copy_offset: Option<u64>,
+    /// The size of a tail copy that is torn or damaged.
+    pub(super) damaged_copy_bytes: usize,
 }
 
-/// Returns `None` unless `content` has a valid header and at least one valid batch.
-pub(super) fn decode_segment<B: DeserializeOwned>(content: &[u8]) -> Option<DecodedSegment<B>> {
-    let mut input = content.strip_prefix(MAGIC)?;
-    let alignment = match take_field(&mut input)? {
-        UNPADDED_VERSION => 1,
-        SEGMENT_VERSION => BLOCK_BYTES,
-        _ => return None,
-    };
-    let mut previous = Checksum(take_field(&mut input)?);
+/// Returns `None` unless the file's `bytes` have a valid header and at least one valid batch. It turns
+/// them into the segment's [content](TailCopy::restore_content).
+pub(super) fn decode_segment<B: DeserializeOwned>(bytes: &mut [u8]) -> Option<DecodedSegment<B>> {
+    let mut input = bytes.strip_prefix(MAGIC)?;
+    let version = take_field(&mut input).filter(|it| (1..=SEGMENT_VERSION).contains(it))?;
+    let first_checksum = Checksum(take_field(&mut input)?);
+    let (first_batch, mut previous) = take_batch(&mut input, first_checksum)?;
     let mut segment = DecodedSegment {
-        batches: Vec::new(),
-        checksums: vec![previous],
-        end_offset: 0,
-        padding_bytes: 0,
+        batches: vec![first_batch],
+        checksums: vec![first_checksum, previous],
+        end_offset: bytes.len() - input.len(),
+        tail_copy_offset: None,
+        damaged_copy_bytes: 0,
     };
-    while let Some((batch, checksum)) = take_batch(&mut input, previous) {
+    if version == SEGMENT_VERSION {
+        let offset = tail_copy::compute_offset(segment.end_offset);
+        let copy = TailCopy::decode(offset as u64, bytes.get(offset..).unwrap_or_default());
+        copy.restore_content(0, bytes);
+        segment.tail_copy_offset = Some(offset as u64);
+        segment.damaged_copy_bytes = copy.damaged_bytes;
+        segment.end_offset = bytes.len().min(offset + TAIL_COPY_BYTES);
+    }
+    loop {
+        // A batch follows the previous one at once, or at the next block.
+        let offsets = [segment.end_offset, segment.end_offset.next_multiple_of(BLOCK_BYTES)];
+        let found = offsets.into_iter().find_map(|offset| {
+            let mut input = bytes.get(offset..)?;
+            take_batch(&mut input, previous).map(|it| (it, bytes.len() - input.len()))
+        });
+        let Some(((batch, checksum), end_offset)) = found else { return Some(segment) };
         segment.batches.push(batch);
         segment.checksums.push(checksum);
-        previous = checksum;
-        let batch_end = content.len() - input.len();
-        segment.end_offset = batch_end.next_multiple_of(alignment).min(content.len());
-        segment.padding_bytes += segment.end_offset - batch_end;
-        input = &content[segment.end_offset..];
+        (previous, segment.end_offset) = (checksum, end_offset);
     }
-    (!segment.batches.is_empty()).then_some(segment)
 }
 
 fn take_field(input: &mut &[u8]) -> Option<u32> {

@@ -9,6 +9,7 @@ mod appender;
 mod format;
 mod recovery;
 mod sync_marker;
+mod tail_copy;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -22,10 +23,11 @@ use serde::Serialize;
 use self::appender::Appender;
 use self::format::Checksum;
 use self::sync_marker::SyncMarker;
+use self::tail_copy::{TAIL_COPY_BYTES, TailCopy};
 use crate::StorageError;
 use crate::directory::{remove_if_present, sync_parent};
 use crate::error::IoContext;
-use crate::verification::{BLOCK_BYTES, read_from_disk};
+use crate::verification::{BLOCK_BYTES, read_range_from_disk};
 
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
@@ -34,27 +36,46 @@ const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
 pub(crate) struct Segment {
     pub(crate) number: u64,
     pub(crate) length_bytes: u64,
-    /// The part of `length_bytes` that is not padding.
-    unpadded_bytes: u64,
-    /// The CRC-32 of the first `length_bytes` of the file.
+    tail_copy_offset: Option<u64>,
+    /// The CRC-32 of the first `length_bytes` of the [content](TailCopy::restore_content).
     content_checksum: u32,
 }
 
 impl Segment {
     fn new(number: u64) -> Self {
-        Self { number, length_bytes: 0, unpadded_bytes: 0, content_checksum: 0 }
+        Self { number, length_bytes: 0, tail_copy_offset: None, content_checksum: 0 }
     }
 
-    /// Records that `batch` and its padding were appended, and returns their size.
-    fn add_batch(&mut self, batch: &[u8]) -> u64 {
-        let padded_bytes = batch.len().next_multiple_of(BLOCK_BYTES);
+    /// Records that `batch` was appended at `offset`, and returns by how much the segment has grown.
+    fn add_batch(&mut self, offset: u64, batch: &[u8]) -> u64 {
+        static ZEROS: [u8; BLOCK_BYTES + TAIL_COPY_BYTES] = [0; _];
+        let padding_bytes = (offset - self.length_bytes) as usize;
         let mut hasher = crc32fast::Hasher::new_with_initial(self.content_checksum);
+        hasher.update(&ZEROS[..padding_bytes]);
         hasher.update(batch);
-        hasher.update(&[0; BLOCK_BYTES][..padded_bytes - batch.len()]);
         self.content_checksum = hasher.finalize();
-        self.length_bytes += padded_bytes as u64;
-        self.unpadded_bytes += batch.len() as u64;
-        padded_bytes as u64
+        self.length_bytes = offset + batch.len() as u64;
+        self.tail_copy_offset.get_or_insert(tail_copy::compute_offset(batch.len()) as u64);
+        (padding_bytes + batch.len()) as u64
+    }
+
+    /// Returns the checksum of the content in the file at `path`, which may be growing.
+    fn read_checksum(&self, path: &Path) -> Result<u32, StorageError> {
+        // A write of the copy follows that of all earlier bytes, so the copy is read first.
+        let mut copy = None;
+        if let Some(offset) = self.tail_copy_offset {
+            let mut bytes = Vec::new();
+            let range = offset..offset + TAIL_COPY_BYTES as u64;
+            read_range_from_disk(path, range, |chunk| bytes.extend_from_slice(chunk))?;
+            copy = Some(TailCopy::decode(offset, &bytes));
+        }
+        let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
+        read_range_from_disk(path, 0..self.length_bytes, |chunk| {
+            copy.iter().for_each(|copy| copy.restore_content(offset, chunk));
+            hasher.update(chunk);
+            offset += chunk.len() as u64;
+        })?;
+        Ok(hasher.finalize())
     }
 }
 
@@ -106,10 +127,6 @@ impl SegmentLog {
 
     pub(crate) fn get_total_bytes(&self) -> u64 {
         self.total_bytes
-    }
-
-    pub(crate) fn sum_unpadded_bytes(&self) -> u64 {
-        self.sealed.iter().chain([&self.current]).map(|segment| segment.unpadded_bytes).sum()
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -164,24 +181,25 @@ impl SegmentLog {
         should_wait_for_space: impl FnMut() -> bool,
     ) -> Result<(), StorageError> {
         let result = self.write_and_sync(should_wait_for_space);
-        if result.is_ok() {
-            self.total_bytes += self.current.add_batch(&self.encoded_batch);
-            self.last_checksum = self.encoded_checksum;
-            if !self.encoded_batch.is_empty() {
+        match result {
+            Ok(_) if self.encoded_batch.is_empty() => {}
+            Ok(offset) => {
+                self.total_bytes += self.current.add_batch(offset, &self.encoded_batch);
+                self.last_checksum = self.encoded_checksum;
                 self.sync_marker.record_batch(self.current.number, self.last_checksum);
             }
-        } else {
-            self.seal_current();
+            Err(_) => self.seal_current(),
         }
         self.encoded_batch.clear();
         self.encoded_batch.shrink_to(RETAINED_BUFFER_BYTES);
-        result
+        result.map(drop)
     }
 
+    /// Returns the offset of the batch.
     fn write_and_sync(
         &mut self,
         mut should_wait: impl FnMut() -> bool,
-    ) -> Result<(), StorageError> {
+    ) -> Result<u64, StorageError> {
         let (appender, path) = match &mut self.appender {
             Some(appender) => appender,
             None => {
@@ -194,15 +212,9 @@ impl SegmentLog {
                 self.appender.insert((appender.describe_error("create", &path)?, path))
             }
         };
-        let mut bytes = &self.encoded_batch[..];
-        loop {
-            let byte_count = wait_for_space(&mut should_wait, || appender.append_prefix(bytes))
-                .describe_error("write", path)?;
-            bytes = &bytes[byte_count..];
-            if bytes.is_empty() {
-                break;
-            }
-        }
+        let offset = appender
+            .append_batch(&self.encoded_batch, should_wait)
+            .describe_error("write", path)?;
         if mem::take(&mut self.is_sync_failure_injected) {
             return Err(Errno::IO).describe_error("sync", path);
         }
@@ -210,7 +222,7 @@ impl SegmentLog {
         if self.current.length_bytes == 0 {
             sync_parent(path)?;
         }
-        Ok(())
+        Ok(offset)
     }
 
     /// Completes the current segment, unless it is empty.
@@ -263,13 +275,16 @@ pub(crate) fn find_damaged_segment(
 ) -> Result<Option<u64>, StorageError> {
     for segment in segments.iter().rev() {
         let path = get_segment_path(directory, segment.number);
-        let mut hasher = crc32fast::Hasher::new();
-        read_from_disk(&path, segment.length_bytes, |chunk| hasher.update(chunk))?;
-        if hasher.finalize() != segment.content_checksum {
+        if segment.read_checksum(&path)? != segment.content_checksum {
             return Ok(Some(segment.number));
         }
     }
     Ok(None)
+}
+
+/// Returns the length of `bytes` without the zeros at their end.
+fn measure_used_bytes(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1)
 }
 
 /// Repeats `operation` while it fails for lack of space and `should_wait` returns true.

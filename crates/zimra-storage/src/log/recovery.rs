@@ -17,7 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::format::{Checksum, DecodedSegment, decode_segment};
-use super::{Segment, SegmentLog, delete_segment, get_segment_path, list_segment_numbers};
+use super::{
+    Segment, SegmentLog, delete_segment, get_segment_path, list_segment_numbers, measure_used_bytes,
+};
 use crate::StorageError;
 use crate::directory::create_directory;
 use crate::error::{IoContext, is_media_error};
@@ -41,7 +43,7 @@ impl SegmentLog {
             visit_batch,
         };
         for &number in &numbers {
-            reader.add_segment(number, &read_intact_prefix(&get_segment_path(directory, number))?);
+            reader.add_segment(number, read_intact_prefix(&get_segment_path(directory, number))?);
         }
         let LogReader { segments, last_segment, discarded_bytes, mut visit_batch, .. } = reader;
         let discarded_numbers = &numbers[segments.len()..];
@@ -101,30 +103,26 @@ struct LogReader<B, F> {
 }
 
 impl<B: DeserializeOwned, F: FnMut(u64, B)> LogReader<B, F> {
-    fn add_segment(&mut self, number: u64, content: &[u8]) {
-        let mut remainder = content;
+    fn add_segment(&mut self, number: u64, mut content: Vec<u8>) {
+        let mut end_offset = 0;
         if !self.has_ended
-            && let Some(segment) = decode_segment(content)
+            && let Some(segment) = decode_segment(&mut content)
             && self.continue_after(segment.checksums[0])
         {
-            remainder = &content[segment.end_offset..];
-            let length_bytes = content.len() as u64;
-            let unpadded_bytes = (segment.end_offset - segment.padding_bytes) as u64;
-            let content_checksum = crc32fast::hash(content);
+            end_offset = segment.end_offset;
             self.segments.push_back(Segment {
                 number,
-                length_bytes,
-                unpadded_bytes,
-                content_checksum,
+                length_bytes: content.len() as u64,
+                tail_copy_offset: segment.tail_copy_offset,
+                content_checksum: crc32fast::hash(&content),
             });
-            self.last_segment = Some((number, segment));
             // The log continues here, so the previous segment's tail was never part of it.
-            self.discarded_bytes = 0;
+            self.discarded_bytes = segment.damaged_copy_bytes as u64;
+            self.last_segment = Some((number, segment));
         } else {
             self.has_ended = true;
         }
-        let last_used = remainder.iter().rposition(|byte| *byte != 0);
-        self.discarded_bytes += last_used.map_or(0, |index| index as u64 + 1);
+        self.discarded_bytes += measure_used_bytes(&content[end_offset..]) as u64;
     }
 
     /// Visits the last segment's batches up to `checksum`, or returns false if it has no such batch.

@@ -31,9 +31,6 @@ const MAX_SEGMENT_BYTES: u64 = 64 * MIB;
 /// Checkpoints are requested while the log is longer than this many times its live bytes, plus
 /// `MIN_SEGMENT_BYTES`. Each checkpointed byte then frees at least two bytes of garbage on average.
 const MAX_SPACE_AMPLIFICATION: u64 = 3;
-/// Padding counts only beyond this size. Small batches are mostly padding, and counting all of it
-/// would checkpoint every group of a nearly empty satellite every few seconds.
-const UNCOUNTED_PADDING_BYTES: u64 = 7 * MIB;
 /// No further checkpoint is requested while those of groups of this total size are outstanding.
 const MAX_REQUESTED_BYTES: u64 = 4 * MIB;
 const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -277,10 +274,7 @@ impl Writer {
             return self.log.start_deletion(self.retention.get_oldest_needed_segment());
         }
         let allowed_bytes = MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES;
-        if self.is_purging()
-            || self.log.sum_unpadded_bytes() > allowed_bytes
-            || self.log.get_total_bytes() > allowed_bytes + UNCOUNTED_PADDING_BYTES
-        {
+        if self.is_purging() || self.log.get_total_bytes() > allowed_bytes {
             self.request_checkpoints(oldest.number);
         }
         Ok(())

@@ -65,7 +65,8 @@ fn intact_store_is_never_taken_for_damaged() {
 
 #[test]
 fn torn_journal_keeps_its_whole_batches_and_accepts_more() {
-    for length_bytes in [4096, 4097, 4110, 8192, 12_000] {
+    // The second batch starts at 20,480, after the tail copy.
+    for length_bytes in [4096, 8192, 20_480, 20_481, 20_494, 24_576, 28_384] {
         let mut fixture = Fixture::new();
         fixture.write_value("key", "synced").unwrap();
         fixture.write_value("key", &"torn".repeat(2500)).unwrap();

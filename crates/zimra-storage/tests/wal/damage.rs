@@ -14,12 +14,14 @@ use crate::harness::{Model, TestLog, create_append, list_segment_paths, wait_unt
 
 const GROUP: GroupId = GroupId::Directory(0);
 
-/// Flips a bit of the first occurrence of `text` in the newest segment.
+/// Flips a bit of each occurrence of `text` in the newest segment.
 fn flip_bit_in_text(directory: &Path, text: &str) {
     let path = list_segment_paths(directory).pop().unwrap();
     let mut content = fs::read(&path).unwrap();
-    let offset = content.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
-    content[offset] ^= 1;
+    assert!(content.windows(text.len()).any(|it| it == text.as_bytes()), "{text} is absent");
+    while let Some(offset) = content.windows(text.len()).position(|it| it == text.as_bytes()) {
+        content[offset] ^= 1;
+    }
     fs::write(path, content).unwrap();
 }
 

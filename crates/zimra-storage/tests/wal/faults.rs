@@ -1,8 +1,11 @@
 //! Group commit, and the emulated faults of the disk.
 
 use std::fs;
+use std::iter::repeat;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tempfile::tempdir;
 use zimra_protocol::GroupId;
 use zimra_storage::{DiskFault, StorageError, WalEvent};
@@ -67,8 +70,8 @@ fn failed_write_stops_the_log_without_an_acknowledgement() {
 
 #[test]
 fn batch_whose_sync_failed_is_durable_once_it_is_replayed() {
-    // The failed batch either starts a segment, or follows another batch.
-    for synced_texts in [vec![], vec!["synced"]] {
+    // The failed batch either starts a segment, or follows a batch at each of the positions of a tail.
+    for synced_texts in (0..=3).map(|count| vec!["synced"; count]) {
         let directory = tempdir().unwrap();
         let mut log = TestLog::open(directory.path());
         synced_texts.iter().for_each(|text| log.commit_batch(vec![create_append(GROUP, *text)]));
@@ -91,19 +94,43 @@ fn batch_whose_sync_failed_is_durable_once_it_is_replayed() {
     }
 }
 
+/// Each write in turn leaves any of its changed blocks garbled, unwritten or written.
 #[test]
-fn no_write_touches_a_block_that_holds_a_synced_batch() {
-    let directory = tempdir().unwrap();
+fn r9_torn_write_damages_no_synced_batch() {
+    const BLOCK_BYTES: usize = 4096;
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
     let mut log = TestLog::open(directory.path());
-    let mut synced_blocks = Vec::new();
-    for size_bytes in [1, 100, 4060, 4096, 70_000, 1] {
-        log.commit_batch(vec![create_append(GROUP, vec![1; size_bytes])]);
+    log.commit_batch(vec![create_append(GROUP, "first")]);
+    let (path, mut payloads) = (&list_segment_paths(directory.path())[0], vec![b"first".to_vec()]);
+    let sizes_bytes = [1, 100, 4060, 4096, 70_000, 1, 1, 12_000, 1, 16_000, 1, 530_000, 900];
+    let random_sizes = Vec::from_iter((0..40).map(|_| random.random_range(1..6000)));
+    for (size_bytes, byte) in sizes_bytes.into_iter().chain(random_sizes).zip(1..) {
+        let synced_content = fs::read(path).unwrap();
+        payloads.push(vec![byte; size_bytes]);
+        log.commit_batch(vec![create_append(GROUP, vec![byte; size_bytes])]);
         log.commit_batch(Vec::new());
-        let content = fs::read(&list_segment_paths(directory.path())[0]).unwrap();
-        assert!(content.starts_with(&synced_blocks), "a batch of {size_bytes} bytes");
-        let last_used = content.iter().rposition(|byte| *byte != 0).unwrap();
-        synced_blocks = content[..(last_used + 1).next_multiple_of(4096)].to_vec();
+        for is_all_garbled in [true, false] {
+            let mut content = fs::read(path).unwrap();
+            let synced_blocks =
+                synced_content.chunks(BLOCK_BYTES).chain(repeat(&[0; BLOCK_BYTES][..]));
+            for (block, synced_block) in content.chunks_mut(BLOCK_BYTES).zip(synced_blocks) {
+                match random.random_range(0..if is_all_garbled { 1 } else { 3 }) {
+                    0 if block != synced_block => random.fill(block),
+                    1 => block.copy_from_slice(synced_block),
+                    _ => {}
+                }
+            }
+            let copy = tempdir().unwrap();
+            drop(TestLog::open(copy.path()));
+            fs::write(copy.path().join("wal").join(path.file_name().unwrap()), content).unwrap();
+            let replayed = &TestLog::open(copy.path()).get_replayed_contents()[&GROUP];
+            let is_prefix = *replayed == payloads || *replayed == payloads[..payloads.len() - 1];
+            assert!(is_prefix, "batch {byte} of {size_bytes} bytes");
+        }
     }
+    assert_eq!(list_segment_paths(directory.path()).len(), 1);
+    drop(log);
+    assert!(TestLog::open(directory.path()).get_replayed_contents()[&GROUP] == payloads);
 }
 
 #[test]

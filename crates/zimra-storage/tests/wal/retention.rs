@@ -56,20 +56,11 @@ fn group_that_pins_garbage_is_asked_to_checkpoint_and_then_frees_it() {
 }
 
 #[test]
-fn padding_causes_checkpoints_only_beyond_a_fixed_size() {
-    // Each batch takes 4 KiB, and the log may take three times the idle record plus 8 MiB.
-    for (idle_bytes, expected_counts) in [(1, 2000..3000), (1_000_000, 2500..3500)] {
-        let directory = tempdir().unwrap();
-        let mut log = TestLog::open(directory.path());
-        log.commit_batch(vec![create_append(IDLE, vec![1; idle_bytes])]);
-        let mut batch_count = 0;
-        while log.checkpoint_requests.is_empty() && batch_count < expected_counts.end {
-            log.commit_batch(vec![Mark(BUSY), create_append(BUSY, "state"), TruncateToMark(BUSY)]);
-            batch_count += 1;
-        }
-        assert!(
-            expected_counts.contains(&batch_count),
-            "the first request followed {batch_count} batches"
-        );
-    }
+fn small_batches_take_no_padding() {
+    let directory = tempdir().unwrap();
+    let mut log = TestLog::open(directory.path());
+    (0..600).for_each(|_| log.commit_batch(vec![create_append(BUSY, vec![1; 500])]));
+    let paths = list_segment_paths(directory.path());
+    let size_bytes: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(size_bytes < 500_000, "300,000 bytes of records take {size_bytes}");
 }

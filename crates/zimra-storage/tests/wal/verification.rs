@@ -39,11 +39,30 @@ fn damaged_or_missing_segment_is_reported_and_rewritten_from_memory() {
 }
 
 #[test]
+fn damage_to_a_batch_that_only_the_tail_copy_holds_is_reported() {
+    let directory = tempdir().unwrap();
+    let mut log = TestLog::open_with_intervals(directory.path(), DAY, INTERVAL);
+    for text in ["first", "second", "third"] {
+        log.commit_batch(vec![create_append(GROUP, text)]);
+    }
+    let path = &list_segment_paths(directory.path())[0];
+    let content = fs::read(path).unwrap();
+    let find_text = |text: &[u8]| content.windows(text.len()).rposition(|it| it == text).unwrap();
+    assert!(find_text(b"third") < find_text(b"second"));
+    flip_bit(path, find_text(b"third"));
+    assert!(matches!(log.receive_event(), WalEvent::CheckpointRequested(GROUP)));
+    drop(log);
+    let log = TestLog::open(directory.path());
+    assert_eq!(log.get_replayed_contents()[&GROUP], ["first", "second"]);
+    assert!(log.replay.discarded_bytes > 0);
+}
+
+#[test]
 fn intact_log_is_never_taken_for_damaged() {
     let directory = tempdir().unwrap();
     for _ in 0..2 {
         let mut log = TestLog::open_with_intervals(directory.path(), DAY, Duration::ZERO);
-        for size_bytes in [1, 4060, 600_000, 70_000].repeat(5) {
+        for size_bytes in [1, 4060, 600_000, 70_000, 1, 300, 300, 5000, 300].repeat(5) {
             let record = create_append(GROUP, vec![1; size_bytes]);
             log.commit_batch(vec![Mark(GROUP), record, TruncateToMark(GROUP)]);
             log.commit_batch(Vec::new());
