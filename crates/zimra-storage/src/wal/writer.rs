@@ -25,12 +25,12 @@ use crate::log::SegmentLog;
 use crate::purge_timer::{PurgeTimer, RetentionDeadline};
 
 const MIB: u64 = 1024 * 1024;
-/// A segment is sealed at a quarter of the live bytes, within these bounds.
+/// A segment is sealed at an eighth of the live bytes, within these bounds.
 const MIN_SEGMENT_BYTES: u64 = MIB;
 const MAX_SEGMENT_BYTES: u64 = 64 * MIB;
 /// Checkpoints are requested while the log is longer than this many times its live bytes, plus
-/// `MIN_SEGMENT_BYTES`. Each checkpointed byte then frees at least two bytes of garbage on average.
-const MAX_SPACE_AMPLIFICATION: u64 = 3;
+/// `MIN_SEGMENT_BYTES`. Each checkpointed byte then frees at least one byte of garbage on average.
+const MAX_SPACE_AMPLIFICATION: u64 = 2;
 /// No further checkpoint is requested while those of groups of this total size are outstanding.
 const MAX_REQUESTED_BYTES: u64 = 4 * MIB;
 const CHECKPOINT_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,7 +42,7 @@ const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) fn compute_segment_limit(live_bytes: u64) -> u64 {
     match live_bytes {
         0 => 0,
-        _ => (live_bytes / 4).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+        _ => (live_bytes / 8).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
     }
 }
 
@@ -268,13 +268,18 @@ impl Writer {
             return Ok(());
         }
         let Some(oldest) = self.log.get_oldest_sealed() else { return Ok(()) };
-        if self.retention.list_groups_needing(oldest.number).next().is_none() {
+        let needing_bytes: u64 =
+            self.retention.list_groups_needing(oldest.number).map(|(_, bytes)| bytes).sum();
+        if needing_bytes == 0 {
             self.checkpoint_requests.clear();
             self.may_have_garbage = true;
             return self.log.start_deletion(self.retention.get_oldest_needed_segment());
         }
         let allowed_bytes = MAX_SPACE_AMPLIFICATION * live_bytes + MIN_SEGMENT_BYTES;
-        if self.is_purging() || self.log.get_total_bytes() > allowed_bytes {
+        // Tombstones and directory shards are small, but stay after the cells around them have left.
+        let is_cheap = oldest.length_bytes >= MIN_SEGMENT_BYTES
+            && oldest.length_bytes >= MAX_SPACE_AMPLIFICATION * needing_bytes;
+        if is_cheap || self.is_purging() || self.log.get_total_bytes() > allowed_bytes {
             self.request_checkpoints(oldest.number);
         }
         Ok(())

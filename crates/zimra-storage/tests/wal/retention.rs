@@ -56,6 +56,19 @@ fn group_that_pins_garbage_is_asked_to_checkpoint_and_then_frees_it() {
 }
 
 #[test]
+fn small_group_is_asked_to_free_a_segment_of_a_log_that_is_mostly_live() {
+    const RETIRED: GroupId = GroupId::Directory(2);
+    let directory = tempdir().unwrap();
+    let mut log = TestLog::open(directory.path());
+    log.commit_batch(vec![create_append(IDLE, "old"), create_append(RETIRED, vec![1; 1_100_000])]);
+    (0..3).for_each(|_| log.commit_batch(vec![create_append(BUSY, vec![1; 1_100_000])]));
+    assert_eq!(log.checkpoint_requests, []);
+    log.commit_batch(vec![Mark(RETIRED), TruncateToMark(RETIRED)]);
+    log.commit_batch(Vec::new());
+    assert_eq!(log.checkpoint_requests, [IDLE]);
+}
+
+#[test]
 fn small_batches_take_no_padding() {
     let directory = tempdir().unwrap();
     let mut log = TestLog::open(directory.path());
