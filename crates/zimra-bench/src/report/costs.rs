@@ -1,4 +1,4 @@
-//! The satellites' memory by part, and their CPU time and memory above those of an empty cluster.
+//! The satellites' disk use and memory by part, and their CPU time and memory above those of an empty cluster.
 
 use zimra_protocol::MemoryPart;
 
@@ -33,6 +33,16 @@ pub(super) fn write_metrics(observations: &Observations<'_>, metrics: &mut Metri
         ("above_empty.memory", excess_mb),
     ] {
         write_memory(prefix, &values_mb, metrics);
+    }
+    let measurement_end = plan.get_measurement().end;
+    let footprints = (satellites.values()).filter_map(|log| {
+        log.footprints.iter().min_by_key(|it| it.time.0.abs_diff(measurement_end.0))
+    });
+    for (name, size_bytes) in [
+        ("disk.log_per_account_kb", sum_values(footprints.clone().map(|it| it.log_bytes))),
+        ("disk.archive_per_account_kb", sum_values(footprints.map(|it| it.archive_bytes))),
+    ] {
+        metrics.set_value(name, size_bytes / 1e3 / account_count);
     }
 }
 

@@ -160,6 +160,16 @@ impl Report {
                  {penalty})."
             )?;
         }
+        let [memory_kb, log_kb, archive_kb] = [
+            "above_empty.memory_per_account_kb",
+            "disk.log_per_account_kb",
+            "disk.archive_per_account_kb",
+        ]
+        .map(|name| self.format_metric(name));
+        writeln!(
+            formatter,
+            "KB per account, in all copies: memory {memory_kb}, log {log_kb}, archive {archive_kb}."
+        )?;
         let [efficiency, rate, cores, steal_cores] =
             ["operations.per_core_s", "operations.per_s", "satellites.cores", "hosts.steal_cores"]
                 .map(|name| self.format_metric(name));
