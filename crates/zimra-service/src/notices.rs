@@ -1,9 +1,7 @@
 //! Connects the outbox to the modules that build and receive its notices.
 
-use std::collections::BTreeMap;
-
 use smallvec::smallvec;
-use zimra_protocol::CellId;
+use zimra_protocol::{AccountKey, CellId};
 use zimra_social::CellState;
 use zimra_social::outbox::{Notice, Topic, Versions};
 use zimra_social::recovery::RecoveryNotice;
@@ -68,9 +66,9 @@ impl EnvelopeHandler for NoticeDispatcher {
         &self,
         service: &Service,
         envelopes: &[Envelope],
-    ) -> BTreeMap<CellId, Vec<(u32, Notice)>> {
-        let (mut notices, mut records) = (BTreeMap::<_, Vec<_>>::new(), None);
-        let mut indexes = 0..;
+        accept_notice: &mut dyn FnMut(CellId, Notice),
+    ) {
+        let mut records = None;
         for Envelope { notice, attachment, destinations } in envelopes {
             records = match attachment {
                 Some(Attachment::Messaging(attachment)) => {
@@ -84,14 +82,23 @@ impl EnvelopeHandler for NoticeDispatcher {
                 Some(Attachment::Shared) => records,
                 None => None,
             };
-            for (&cell, index) in destinations.iter().zip(&mut indexes) {
+            for &cell in destinations {
                 let notice = match records {
                     Some(records) => messaging::complete_notice(cell, notice.clone(), records),
                     None => notice.clone(),
                 };
-                notices.entry(cell).or_default().push((index, notice));
+                accept_notice(cell, notice);
             }
         }
-        notices
+    }
+
+    fn may_delay_notice(&self, service: &Service, cell: CellId, notice: &Notice) -> bool {
+        let is_online = |index| {
+            let account = AccountKey { cell, index };
+            // A stream still waits on the previous holder after a handoff, but readers move with it.
+            publishing::is_reader_active(service, account)
+                || messaging::has_stream(service, account)
+        };
+        notice.list_message_readers().is_some_and(|mut indexes| !indexes.any(is_online))
     }
 }

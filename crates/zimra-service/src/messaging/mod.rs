@@ -190,6 +190,11 @@ pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     }
 }
 
+/// Returns whether an event stream of `account` waits on this worker.
+pub(crate) fn has_stream(service: &Service, account: AccountKey) -> bool {
+    service.messaging.waiters.has_waiter(account)
+}
+
 pub(crate) fn wake_streams(service: &Service, account: AccountKey) {
     service.messaging.waiters.wake_account(account);
 }

@@ -50,6 +50,10 @@ impl Waiters {
         Ok(Registration { waiters: self, account, receiver })
     }
 
+    pub(super) fn has_waiter(&self, account: AccountKey) -> bool {
+        self.cells.borrow().get(&account.cell).is_some_and(|it| it.contains_key(&account.index))
+    }
+
     pub(super) fn wake_account(&self, account: AccountKey) {
         if let Some(cell_waiters) = self.cells.borrow_mut().get_mut(&account.cell) {
             cell_waiters.remove(&account.index);

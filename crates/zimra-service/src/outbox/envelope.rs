@@ -1,7 +1,5 @@
 //! What the modules give to the outbox, and what it gives back to them on arrival.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::{CellId, ConversationKey};
@@ -68,11 +66,15 @@ pub(crate) trait EnvelopeHandler {
         retry: &Retry,
     ) -> Option<(Option<Envelope>, Topic)>;
 
-    /// Accepts the attachments of `envelopes`, and returns the notices that each destination commits,
-    /// with their indexes.
+    /// Accepts the attachments of `envelopes`, and passes what each destination commits to
+    /// `accept_notice`, in order.
     fn open_envelopes(
         &self,
         service: &Service,
         envelopes: &[Envelope],
-    ) -> BTreeMap<CellId, Vec<(u32, Notice)>>;
+        accept_notice: &mut dyn FnMut(CellId, Notice),
+    );
+
+    /// Returns whether `notice` only announces messages to accounts of `cell` that are offline.
+    fn may_delay_notice(&self, service: &Service, cell: CellId, notice: &Notice) -> bool;
 }

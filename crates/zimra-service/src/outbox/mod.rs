@@ -1,8 +1,8 @@
 //! Delivers the notices of the cells' outboxes. `zimra_social::outbox` has the safety argument.
 //!
 //! On each tick, a worker's `pump` turns the waiting entries of all its cells into `step`s of
-//! envelopes, batched by destination. The `receiver` commits them and reports the notices that
-//! failed. Each `source` cell tracks its unanswered notices in memory, within a `budget`, and
+//! envelopes, batched by destination. The `receiver` passes them to `commits`, and reports the notices
+//! that failed. Each `source` cell tracks its unanswered notices in memory, within a `budget`, and
 //! settles them lazily.
 
 mod age;
@@ -11,6 +11,7 @@ mod backlog_tests;
 mod batches;
 mod budget;
 mod capacity;
+mod commits;
 mod deletion_window;
 mod envelope;
 mod fair_queue;
@@ -51,12 +52,14 @@ const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
 pub(crate) struct WorkerState {
     pumps: [Pump; 2],
     receiver: Receiver,
+    commits: commits::Commits,
     handler: &'static dyn EnvelopeHandler,
 }
 
 impl WorkerState {
     pub(crate) fn new(handler: &'static dyn EnvelopeHandler) -> Self {
-        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver: Receiver::default(), handler }
+        let (receiver, commits) = Default::default();
+        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver, commits, handler }
     }
 
     fn get_pump(&self, class: DeliveryClass) -> &Pump {
@@ -65,6 +68,7 @@ impl WorkerState {
 }
 
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    service.outbox.commits.add_cell(cell);
     for class in DeliveryClass::ALL {
         service.outbox.get_pump(class).add_source(cell);
         handle_new_entries(service, cell, class);
@@ -72,6 +76,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
+    commits::remove_cell(service, cell);
     for pump in &service.outbox.pumps {
         pump.remove_source(cell);
     }

@@ -11,24 +11,17 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error, ErrorCode, WorkerAddress, codec};
 use zimra_social::define_requests;
-use zimra_social::outbox::{ApplyNotices, DeliveryClass, Notice};
+use zimra_social::outbox::{ApplyNotices, DeliveryClass};
 
 use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
+use super::commits::{CELL_TIMEOUT, commit_envelopes, propose_notices};
 use super::envelope::Envelope;
 use super::ticker::{BULK_INTERVAL, Ticker};
-use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
-use crate::{CallOptions, Service};
-
-/// The time for which a notice waits for room in its cell's log, or follows a cell that has left its
-/// worker. It outlasts most failovers.
-const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
-/// The notices that a cell has uncommitted. Its users' writes are refused only at four times as much.
-const MAX_UNCOMMITTED_BYTES: usize = 512 * 1024;
+use crate::Service;
 
 /// Returns the timeout of the call that sends notices of `class`. It allows one interval each for
 /// the route, for the steps of the commit and for the relay's tick, so that a cell's timeout comes
@@ -80,18 +73,12 @@ define_requests! {
 pub(super) struct Receiver {
     ticker: Ticker,
     pending: RefCell<PendingCalls>,
-    /// The size of each cell's proposed notices. It has no entry for 0.
-    uncommitted_bytes: RefCell<FxHashMap<CellId, usize>>,
 }
 
 impl Default for Receiver {
     fn default() -> Self {
         // Half an interval after the senders' tick allows for the longest route and clock offsets.
-        Self {
-            ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2),
-            pending: RefCell::default(),
-            uncommitted_bytes: RefCell::default(),
-        }
+        Self { ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2), pending: RefCell::default() }
     }
 }
 
@@ -111,9 +98,9 @@ pub(crate) async fn handle_worker_call(
         WorkerCall::CommitNow(CommitNow(ref envelopes, is_awaited)) => {
             let is_local = |cell| locate_worker(service, cell) == service.address;
             let failed_indexes = if list_destinations(envelopes).all(is_local) {
-                commit_envelopes(service, envelopes).await
+                commit_envelopes(service, envelopes, is_awaited).await
             } else {
-                relay_envelopes(service, envelopes).await
+                relay_envelopes(service, envelopes, is_awaited).await
             };
             Ok(WorkerReply::CommitNow(Report { failed_indexes, is_awaited }))
         }
@@ -129,7 +116,10 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     CellCall::ApplyNotices(command): &CellCall,
 ) -> Result<CellReply, Error> {
-    propose_notices(service, cell, command.clone()).await.map(CellReply::ApplyNotices)
+    let deadline = service.host.get_time().monotonic + CELL_TIMEOUT;
+    propose_notices(service, cell, &command.clone().into(), deadline)
+        .await
+        .map(CellReply::ApplyNotices)
 }
 
 /// Relays `envelopes` together with those of the other calls of this tick.
@@ -152,7 +142,7 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
             let buffer = &service.outbox.receiver;
             buffer.ticker.wait_for_tick(&service).await;
             let PendingCalls { envelopes, waiters, .. } = buffer.pending.take();
-            let failed_indexes = Rc::<[_]>::from(relay_envelopes(&service, &envelopes).await);
+            let failed_indexes = Rc::<[_]>::from(relay_envelopes(&service, &envelopes, true).await);
             for waiter in waiters {
                 // A call that was cancelled needs no result.
                 let _ = waiter.send(failed_indexes.clone());
@@ -166,16 +156,13 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
 }
 
 /// Returns the [`Report::failed_indexes`].
-async fn relay_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
+async fn relay_envelopes(service: &Service, envelopes: &[Envelope], is_awaited: bool) -> Vec<u32> {
     let batches =
         Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell));
     let timeout = get_call_timeout(DeliveryClass::Interactive);
     let calls = (batches.into_calls())
-        .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, true), timeout));
-    list_failed_indexes(join_all(calls).await.into_iter().flatten())
-}
-
-fn list_failed_indexes(results: impl Iterator<Item = (u32, bool)>) -> Vec<u32> {
+        .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, is_awaited), timeout));
+    let results = join_all(calls).await.into_iter().flatten();
     let failures = results.filter(|(_, is_committed)| !is_committed);
     let mut indexes = Vec::from_iter(failures.map(|(index, _)| index));
     indexes.sort_unstable();
@@ -187,80 +174,5 @@ fn locate_worker(service: &Service, cell: CellId) -> WorkerAddress {
     WorkerAddress {
         worker: cell.select_worker(service.cluster.get_worker_layout()),
         ..service.address
-    }
-}
-
-/// Commits each notice in its destinations, and follows those that have left this worker. Returns
-/// the [`Report::failed_indexes`].
-async fn commit_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
-    let notices_by_cell = service.outbox.handler.open_envelopes(service, envelopes);
-    let (mut commands, mut notice_count) = (Vec::new(), 0);
-    for (&cell, notices) in &notices_by_cell {
-        for notices in notices.chunks(STEP_ITEM_COUNT) {
-            commands.push((notice_count / STEP_ITEM_COUNT, cell, notices));
-            notice_count += notices.len();
-        }
-    }
-    let pacer = Pacer::new(service, notice_count.div_ceil(STEP_ITEM_COUNT), BULK_INTERVAL);
-    let steps = commands.chunk_by(|first, second| first.0 == second.0).map(async |step| {
-        pacer.wait_until_due(step[0].0).await;
-        join_all(step.iter().map(|&(_, cell, notices)| commit_notices(service, cell, notices)))
-            .await
-    });
-    let results = join_all(steps).await.into_iter().flatten();
-    list_failed_indexes(commands.iter().zip(results).flat_map(|((.., notices), result)| {
-        notices.iter().map(move |&(index, _)| (index, result.is_ok()))
-    }))
-}
-
-async fn commit_notices(
-    service: &Service,
-    cell: CellId,
-    notices: &[(u32, Notice)],
-) -> Result<(), Error> {
-    let build_command = || ApplyNotices(notices.iter().map(|(_, notice)| notice.clone()).collect());
-    // A call costs more than its command, and is needed only if the lease has moved.
-    match propose_notices(service, cell, build_command()).await {
-        Err(error) if error.code == ErrorCode::NotHolder => {}
-        result => return result,
-    }
-    let options = CallOptions { timeout: CELL_TIMEOUT, ..CallOptions::default() };
-    service.call_cell_with(cell, build_command(), options).await
-}
-
-/// Proposes `command` once it fits within [`MAX_UNCOMMITTED_BYTES`], or returns `Overloaded` after
-/// [`CELL_TIMEOUT`]. So the notices of any number of senders leave room for the cell's users.
-async fn propose_notices(
-    service: &Service,
-    cell: CellId,
-    command: ApplyNotices,
-) -> Result<(), Error> {
-    let deadline = service.host.get_time().monotonic + CELL_TIMEOUT;
-    let size_bytes = codec::measure_size(&command);
-    let sizes = &service.outbox.receiver.uncommitted_bytes;
-    while sizes.borrow().get(&cell).is_some_and(|it| it + size_bytes > MAX_UNCOMMITTED_BYTES) {
-        if service.host.get_time().monotonic >= deadline {
-            return Err(ErrorCode::Overloaded.into());
-        }
-        service.sleep_for(STEP_INTERVAL).await;
-    }
-    *sizes.borrow_mut().entry(cell).or_default() += size_bytes;
-    let _reservation = Reservation { sizes, cell, size_bytes };
-    service.propose_in_background(cell, command).await
-}
-
-/// One command's part of [`Receiver::uncommitted_bytes`], which also ends if its call is cancelled.
-struct Reservation<'a> {
-    sizes: &'a RefCell<FxHashMap<CellId, usize>>,
-    cell: CellId,
-    size_bytes: usize,
-}
-
-impl Drop for Reservation<'_> {
-    fn drop(&mut self) {
-        let mut sizes = self.sizes.borrow_mut();
-        if let Some(total_bytes) = sizes.remove(&self.cell).filter(|&it| it > self.size_bytes) {
-            sizes.insert(self.cell, total_bytes - self.size_bytes);
-        }
     }
 }

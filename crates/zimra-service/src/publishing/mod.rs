@@ -30,7 +30,7 @@ use futures::future::AbortHandle;
 use rustc_hash::FxHashMap;
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::{PostRequest, Request, Response};
-use zimra_protocol::{CellId, Error};
+use zimra_protocol::{AccountKey, CellId, Error};
 use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
@@ -173,6 +173,12 @@ pub(crate) fn handle_worker_call(service: &Service, call: &WorkerCall) -> Worker
     let WorkerCall::WarmCache(batch) = call;
     warming::accept_batch(service, batch);
     WorkerReply::WarmCache(())
+}
+
+/// Returns whether `reader` has loaded its feed lately.
+pub(crate) fn is_reader_active(service: &Service, reader: AccountKey) -> bool {
+    let now = service.host.get_time().monotonic;
+    service.publishing.readers.borrow().is_any_active(reader.cell, [reader.index].into_iter(), now)
 }
 
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {

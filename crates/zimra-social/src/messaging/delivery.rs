@@ -153,6 +153,14 @@ impl Notice {
         self.recipients.len()
     }
 
+    /// Lists the indexes of the recipients but the sender, unless the notice has no record.
+    pub(crate) fn list_readers(&self) -> Option<impl Iterator<Item = u32>> {
+        let indexes = self.recipients.iter().map(|(index, _)| *index);
+        let sender_index = self.update.sender.map(|sender| sender.index);
+        (self.update.progress.last_sequence > 0)
+            .then(|| indexes.filter(move |&index| Some(index) != sender_index))
+    }
+
     /// Returns the index of one recipient.
     pub fn get_first_recipient(&self) -> Option<u32> {
         self.recipients.first().map(|(index, _)| *index)
@@ -174,6 +182,10 @@ pub struct ConversationNotice {
 }
 
 impl ConversationNotice {
+    pub(crate) fn get_records_notice(&self) -> Option<&Notice> {
+        matches!(self.kind, NoticeKind::Records).then_some(&self.notice)
+    }
+
     /// Returns the conversation, and its end at the time of sending.
     pub fn get_preview(&self) -> (ConversationKey, &Preview) {
         (self.notice.update.conversation, &self.preview)
@@ -190,6 +202,10 @@ pub struct OvertakingNotice {
 }
 
 impl OvertakingNotice {
+    pub(crate) fn get_records_notice(&self) -> Option<&Notice> {
+        matches!(self.content, None | Some((NoticeKind::Records, _))).then_some(&self.notice)
+    }
+
     /// Returns `None` unless `notice` has a [`NoticeKind`] or pending records.
     pub(super) fn from_notice(notice: outbox::Notice) -> Option<Self> {
         match notice {
