@@ -3,10 +3,11 @@
 use smallvec::smallvec;
 use zimra_protocol::{AccountKey, CellId};
 use zimra_social::CellState;
+use zimra_social::messaging::is_notice_merged;
 use zimra_social::outbox::{Notice, Topic, Versions};
 use zimra_social::recovery::RecoveryNotice;
 
-use crate::outbox::{Attachment, Envelope, EnvelopeHandler, Retry};
+use crate::outbox::{Attachment, Envelope, EnvelopeHandler, Retry, Urgency};
 use crate::{Service, messaging, publishing};
 
 pub(crate) struct NoticeDispatcher;
@@ -92,13 +93,19 @@ impl EnvelopeHandler for NoticeDispatcher {
         }
     }
 
-    fn may_delay_notice(&self, service: &Service, cell: CellId, notice: &Notice) -> bool {
+    fn get_urgency(&self, service: &Service, cell: CellId, notice: &Notice) -> Urgency {
         let is_online = |index| {
             let account = AccountKey { cell, index };
             // A stream still waits on the previous holder after a handoff, but readers move with it.
             publishing::is_reader_active(service, account)
                 || messaging::has_stream(service, account)
         };
-        notice.list_message_readers().is_some_and(|mut indexes| !indexes.any(is_online))
+        let Some(indexes) = notice.list_message_readers() else { return Urgency::High };
+        let urgencies = indexes.map(|it| if is_online(it) { Urgency::High } else { Urgency::Low });
+        urgencies.max().unwrap_or(Urgency::Backup)
+    }
+
+    fn is_redundant(&self, state: &CellState, notice: &Notice) -> bool {
+        is_notice_merged(state, notice)
     }
 }

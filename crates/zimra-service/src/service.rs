@@ -139,6 +139,20 @@ impl Service {
         })
     }
 
+    /// Commits `command` in `cell`, which this worker held when its request began. It makes a call only
+    /// if the lease has moved, so `command` may be applied twice.
+    pub(crate) async fn commit_in_cell<C>(&self, cell: CellId, command: C) -> Result<(), Error>
+    where
+        C: Clone
+            + TypedRequest<Command, Outcome, Output = ()>
+            + TypedRequest<CellCall, CellReply, Output = ()>,
+    {
+        match self.propose_command(cell, command.clone()).await {
+            Err(error) if error.code == ErrorCode::NotHolder => self.call_cell(cell, command).await,
+            result => result,
+        }
+    }
+
     /// Calls the holder of `cell` with the default options.
     pub(crate) fn call_cell<C: TypedRequest<CellCall, CellReply>>(
         &self,

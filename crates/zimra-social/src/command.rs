@@ -58,7 +58,7 @@ impl From<ImportBatchV1> for ImportBatch {
 pub(crate) enum SendTarget {
     /// The conversation of an `AppendMessage`.
     Conversation(ConversationKey),
-    /// The account index of a `MergePage`.
+    /// The account index of a `MergePage` or `MergeSend`.
     Inbox(u32),
 }
 
@@ -70,7 +70,7 @@ impl SendTarget {
                 streams::StreamKey::Conversation(key) => Some(Self::Conversation(key)),
                 _ => None,
             },
-            [1, 13] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
+            [1, 13 | 25] => codec::decode_next(&mut encoding).ok().map(Self::Inbox),
             _ => None,
         }
     }
@@ -159,13 +159,24 @@ mod tests {
             is_sender: true,
             now: Timestamp(0),
         };
+        let preview = messaging::Preview::new(merge.view.progress, None, Some(&append.record));
+        let send = messaging::MergeSend { merge: merge.clone(), preview };
         let merge = messaging::MergePage { merge, excluded_sequences: Vec::new() };
-        let commands =
-            [messaging::AppendMessage(append).into(), merge.into(), ImportBatch::default().into()];
+        let commands = [
+            messaging::AppendMessage(append).into(),
+            merge.into(),
+            send.into(),
+            ImportBatch::default().into(),
+        ];
         let targets = commands.map(|it: Command| SendTarget::from_command(&codec::encode(&it)));
         assert_eq!(
             targets,
-            [Some(SendTarget::Conversation(conversation)), Some(SendTarget::Inbox(2)), None]
+            [
+                Some(SendTarget::Conversation(conversation)),
+                Some(SendTarget::Inbox(2)),
+                Some(SendTarget::Inbox(2)),
+                None
+            ]
         );
     }
 }

@@ -73,17 +73,6 @@ pub enum Notice {
 }
 
 impl Notice {
-    /// If the notice only announces new messages, lists the indexes of its recipients but their sender.
-    pub fn list_message_readers(&self) -> Option<impl Iterator<Item = u32>> {
-        let notice = match self {
-            Self::Records(notice) => notice,
-            Self::Conversation(it) => it.get_records_notice()?,
-            Self::Overtaking(it) => it.get_records_notice()?,
-            _ => return None,
-        };
-        notice.list_readers()
-    }
-
     /// Returns the number of inboxes that the notice updates.
     pub fn count_recipients(&self) -> usize {
         match self {

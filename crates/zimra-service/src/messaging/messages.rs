@@ -7,8 +7,8 @@ use zimra_protocol::{
     AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode, Timestamp,
 };
 use zimra_social::messaging::{
-    AppendMessage, Content, RefuseMessage, View, decode_content, find_peer_names, get_view,
-    list_unchecked_recipients, needs_deletion_check,
+    AppendMessage, Content, Preview, RefuseMessage, View, build_sender_preview, decode_content,
+    find_peer_names, get_view, list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
@@ -18,7 +18,7 @@ use super::pages::{PageQuery, read_page};
 use super::read_positions::{detach_position, is_detached, raise_position};
 use super::record_cache::cache_record;
 use super::sender_erasure::close_if_deleted;
-use super::views::merge_view;
+use super::views::merge_send;
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::check_limit;
@@ -38,7 +38,7 @@ pub struct AreAllBlocked {
     pub(super) recipients: Vec<AccountKey>,
 }
 
-/// The reply to [`StoreMessage`]. It omits the text, which the caller has.
+/// The reply to [`StoreMessage`]. It omits the record, which the caller has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredMessage {
     /// It ends at the message.
@@ -47,6 +47,7 @@ pub struct StoredMessage {
     /// Set for a retry of a deleted message.
     tombstone: Option<Body>,
     receipt: Receipt,
+    preview: Option<Preview>,
 }
 
 pub(super) struct MessageSend<'a> {
@@ -122,7 +123,7 @@ async fn send_to_other_cell(
     message: StoreMessage,
 ) -> Result<StoredRecord, Error> {
     let Membership { service, conversation, .. } = membership;
-    let StoredMessage { view, created_at, tombstone, receipt } =
+    let StoredMessage { view, created_at, tombstone, receipt, preview } =
         service.call_cell(conversation.get_home_cell(), message.clone()).await?;
     let mut record = message.1.into_record(created_at);
     if let Some(tombstone) = tombstone {
@@ -132,7 +133,7 @@ async fn send_to_other_cell(
     // The sender's own event streams need the record as soon as the view commits.
     cache_record(service, conversation, sequence, &record, deletion_count);
     // A list must reflect the send even if the conversation's cell is unreachable by then.
-    merge_view(membership, &view, Vec::new(), true).await.map_err(Error::into_unknown_outcome)?;
+    merge_send(membership, view, preview).await.map_err(Error::into_unknown_outcome)?;
     Ok(StoredRecord { sequence, record, receipt })
 }
 
@@ -194,7 +195,8 @@ pub(super) async fn store_message(
         // The state may already count the deletion of this very record, which the caller caches.
         view.progress.deletion_count = deletion_count;
     }
-    Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt })
+    let preview = build_sender_preview(&state, conversation, sender, &view);
+    Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt, preview })
 }
 
 /// While a city changes plane, its sends between the two planes spend half of their latency target

@@ -40,8 +40,8 @@ use std::time::Duration;
 use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::messaging::{
-    CloseIntent, Effect, MarkRead, MergeNames, MergePage, ReadState, Recount, ResolveIntent,
-    SetPreview, View, create_not_found_error,
+    CloseIntent, Effect, MarkRead, MergeNames, MergePage, MergeSend, ReadState, Recount,
+    ResolveIntent, SetPreview, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
@@ -90,6 +90,7 @@ define_cell_calls! {
     Messaging(service, cell, call) {
         StoreMessage -> StoredMessage = messages::store_message(service, call).await,
         MergePage -> () = service.propose_command(cell, call.clone()).await,
+        MergeSend -> () = service.propose_command(cell, call.clone()).await,
         SetPreview -> () = service.propose_command(cell, call.clone()).await,
         GetReadState -> ReadState = Box::pin(conversations::get_read_state(service, call)).await,
         CloseIntent -> () = service.propose_command(cell, ResolveIntent(call.clone())).await,

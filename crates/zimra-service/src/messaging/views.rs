@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey, Error};
-use zimra_social::CellState;
-use zimra_social::messaging::{MergePage, MergeView, PendingRecords, View, get_view};
+use zimra_social::messaging::{
+    MergePage, MergeSend, MergeView, PendingRecords, Preview, View, get_view,
+};
+use zimra_social::{CellClock, CellState};
 
 use super::Membership;
 
@@ -62,18 +64,48 @@ pub(super) fn get_listed_sequence(
     Some(state.messaging.inboxes.get_row(caller, conversation)?.progress.last_sequence)
 }
 
+/// Commits the `view` that ends at the caller's new message, like [`merge_view`], and `preview`.
+pub(super) async fn merge_send(
+    membership: Membership<'_>,
+    view: View,
+    preview: Option<Preview>,
+) -> Result<(), Error> {
+    let Membership { service, caller, conversation } = membership;
+    let Some(preview) = preview.filter(|_| !is_covered(membership, &view, &[], true)) else {
+        return merge_view(membership, &view, Vec::new(), true).await;
+    };
+    let now = CellClock::UNUSED_WALL_TIME;
+    let merge = MergeView { index: caller.index, conversation, view, is_sender: true, now };
+    service.commit_in_cell(caller.cell, MergeSend { merge, preview }).await
+}
+
 /// Commits `view` to the caller's inbox, unless the inbox already covers it.
 ///
 /// If the home cell was handed off during the call that returned `view`, only this step goes to the
 /// next holder. Running the whole request again would repeat a round trip to a far cell.
 pub(super) async fn merge_view(
-    Membership { service, caller, conversation }: Membership<'_>,
+    membership: Membership<'_>,
     view: &View,
     excluded_sequences: Vec<u64>,
     is_sender: bool,
 ) -> Result<(), Error> {
-    // A row only rises, so a stale replica that covers the view proves that the cell does.
-    let is_covered = service.host.peek_cell(caller.cell).is_some_and(|state| {
+    if is_covered(membership, view, &excluded_sequences, is_sender) {
+        return Ok(());
+    }
+    let Membership { service, caller, conversation } = membership;
+    let (view, now) = (view.clone(), service.host.get_time().wall);
+    let merge = MergeView { index: caller.index, conversation, view, is_sender, now };
+    service.commit_in_cell(caller.cell, MergePage { merge, excluded_sequences }).await
+}
+
+/// A row only rises, so a stale replica that covers `view` proves that the cell does.
+fn is_covered(
+    Membership { service, caller, conversation }: Membership<'_>,
+    view: &View,
+    excluded_sequences: &[u64],
+    is_sender: bool,
+) -> bool {
+    service.host.peek_cell(caller.cell).is_some_and(|state| {
         let inboxes = &state.messaging.inboxes;
         inboxes.get_row(caller, conversation).is_some_and(|row| {
             let sequence = if is_sender { row.read_sequence } else { row.progress.last_sequence };
@@ -81,12 +113,5 @@ pub(super) async fn merge_view(
                 && row.progress.deletion_count >= view.progress.deletion_count
                 && !excluded_sequences.iter().any(|&it| inboxes.is_unread(caller, row, it))
         })
-    });
-    if is_covered {
-        return Ok(());
-    }
-    let (view, now) = (view.clone(), service.host.get_time().wall);
-    let merge = MergeView { index: caller.index, conversation, view, is_sender, now };
-    let command = MergePage { merge, excluded_sequences };
-    service.call_cell(caller.cell, command).await
+    })
 }

@@ -3,6 +3,7 @@
 //! A command costs three replicas about as much as several notices within it, and most recipients
 //! of a message are offline. So a cell that gets many notices delays those that nobody waits
 //! for, and adds them to its next command. Their calls end only with that, so a failure loses nothing.
+//! Any cell delays the notice of a sender's own message, which it then usually need not commit.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -18,7 +19,7 @@ use zimra_social::outbox::{self, ApplyNotices, Notice};
 use zimra_social::{Command, Outcome};
 
 use super::batches::list_destinations;
-use super::envelope::Envelope;
+use super::envelope::{Envelope, Urgency};
 use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL};
 use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
 use crate::{CallOptions, Service};
@@ -112,19 +113,21 @@ pub(super) async fn commit_envelopes(
     let mut due_batches = Vec::new();
     for run in order.chunk_by(|first, second| first.0 == second.0) {
         let (cell, mut cells) = (run[0].0, service.outbox.commits.cells.borrow_mut());
+        let mut is_due = is_awaited || !cells.contains_key(&cell);
         let mut unheld_cell = CellNotices::default();
         let CellNotices { delayed_batch, idle_from } =
             cells.get_mut(&cell).unwrap_or(&mut unheld_cell);
-        let mut may_delay = now < mem::replace(idle_from, now + IDLE_TIME) && !is_awaited;
+        let is_idle = now >= mem::replace(idle_from, now + IDLE_TIME);
+        let due_urgency = if is_idle { Urgency::Low } else { Urgency::High };
         for &(_, index) in run {
             let Some(notice) = notices[index].1.take() else { continue };
-            may_delay = may_delay && handler.may_delay_notice(service, cell, &notice);
+            is_due = is_due || handler.get_urgency(service, cell, &notice) >= due_urgency;
             let batch = delayed_batch.get_or_insert_with(|| Batch::new(cell, now));
             batch.notices.push(notice);
             batch.origins.push((results.clone(), index));
             due_batches.extend(delayed_batch.take_if(|it| it.notices.len() >= STEP_ITEM_COUNT));
         }
-        if !may_delay {
+        if is_due {
             due_batches.extend(delayed_batch.take());
         } else if delayed_batch.as_ref().is_some_and(|batch| batch.arrived_at == now) {
             delay_cell(service, cell, now);
@@ -192,10 +195,25 @@ async fn commit_batches(service: &Service, batches: Vec<Batch>) {
     join_all(steps).await;
 }
 
-async fn commit_batch(service: &Service, Batch { cell, arrived_at, notices, origins }: Batch) {
+async fn commit_batch(service: &Service, batch: Batch) {
+    let Batch { cell, arrived_at, mut notices, origins } = batch;
+    if let Some(state) = service.host.peek_cell(cell) {
+        notices.retain(|notice| !service.outbox.handler.is_redundant(&state, notice));
+    }
+    if notices.is_empty() || commit_notices(service, cell, notices, arrived_at).await.is_ok() {
+        origins.iter().for_each(|(results, index)| results.is_committed[*index].set(true));
+    }
+}
+
+async fn commit_notices(
+    service: &Service,
+    cell: CellId,
+    notices: Vec<Notice>,
+    arrived_at: MonotonicTime,
+) -> Result<(), Error> {
     let (command, deadline) = (ApplyNotices(notices).into(), arrived_at + CELL_TIMEOUT);
     // A call costs more than its command, and is needed only if the lease has moved.
-    let result = match (propose_notices(service, cell, &command, deadline).await, command) {
+    match (propose_notices(service, cell, &command, deadline).await, command) {
         (Err(error), Command::Outbox(outbox::Command::ApplyNotices(call)))
             if error.code == ErrorCode::NotHolder =>
         {
@@ -203,8 +221,7 @@ async fn commit_batch(service: &Service, Batch { cell, arrived_at, notices, orig
             service.call_cell_with(cell, call, options).await
         }
         (result, _) => result,
-    };
-    origins.iter().for_each(|(results, index)| results.is_committed[*index].set(result.is_ok()));
+    }
 }
 
 /// Proposes `command` once it fits within [`MAX_UNCOMMITTED_BYTES`], or returns `Overloaded` at

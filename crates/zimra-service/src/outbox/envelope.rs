@@ -75,6 +75,19 @@ pub(crate) trait EnvelopeHandler {
         accept_notice: &mut dyn FnMut(CellId, Notice),
     );
 
-    /// Returns whether `notice` only announces messages to accounts of `cell` that are offline.
-    fn may_delay_notice(&self, service: &Service, cell: CellId, notice: &Notice) -> bool;
+    /// Returns how soon `cell` should commit `notice`.
+    fn get_urgency(&self, service: &Service, cell: CellId, notice: &Notice) -> Urgency;
+
+    /// Returns whether the committed `state` has all that `notice` would add to it.
+    fn is_redundant(&self, state: &CellState, notice: &Notice) -> bool;
+}
+
+/// How soon a cell should commit a notice.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// A request is about to make it redundant.
+    Backup,
+    /// It announces messages to accounts that are offline.
+    Low,
+    High,
 }

@@ -33,7 +33,7 @@ pub(crate) use age::get_backlog_age;
 pub(crate) use capacity::{
     admit_deletion, check_backlog, check_change_capacity, check_spare_capacity, check_wait,
 };
-pub(crate) use envelope::{Attachment, Envelope, EnvelopeHandler, RecordAttachment};
+pub(crate) use envelope::{Attachment, Envelope, EnvelopeHandler, RecordAttachment, Urgency};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub(crate) use receiver::{get_call_timeout, handle_cell_call, handle_worker_call};

@@ -136,6 +136,15 @@ pub struct MergePage {
     pub excluded_sequences: Vec<u64>,
 }
 
+/// The [`MergeView`] of a send, with the preview that the sender's notice would bring.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MergeSend {
+    /// The view.
+    pub merge: MergeView,
+    /// The end of the conversation.
+    pub preview: Preview,
+}
+
 /// Stores a preview that a list had to fetch, or removes one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetPreview {
@@ -280,5 +289,6 @@ define_requests! {
         PromoteMember -> (),
         StorePassV2 -> u64,
         DetachReadPosition -> (),
+        MergeSend -> (),
     }
 }

@@ -153,14 +153,6 @@ impl Notice {
         self.recipients.len()
     }
 
-    /// Lists the indexes of the recipients but the sender, unless the notice has no record.
-    pub(crate) fn list_readers(&self) -> Option<impl Iterator<Item = u32>> {
-        let indexes = self.recipients.iter().map(|(index, _)| *index);
-        let sender_index = self.update.sender.map(|sender| sender.index);
-        (self.update.progress.last_sequence > 0)
-            .then(|| indexes.filter(move |&index| Some(index) != sender_index))
-    }
-
     /// Returns the index of one recipient.
     pub fn get_first_recipient(&self) -> Option<u32> {
         self.recipients.first().map(|(index, _)| *index)
@@ -181,11 +173,39 @@ pub struct ConversationNotice {
     preview: Preview,
 }
 
-impl ConversationNotice {
-    pub(crate) fn get_records_notice(&self) -> Option<&Notice> {
-        matches!(self.kind, NoticeKind::Records).then_some(&self.notice)
+impl outbox::Notice {
+    /// Returns the parts of a notice that only announces new records.
+    pub(super) fn split_records(
+        &self,
+    ) -> Option<(&Notice, Option<&Preview>, Option<&PendingRecords>)> {
+        match self {
+            Self::Conversation(ConversationNotice {
+                notice,
+                kind: NoticeKind::Records,
+                preview,
+            }) => Some((notice, Some(preview), None)),
+            Self::Records(notice) => Some((notice, None, None)),
+            Self::Overtaking(it) => match &it.content {
+                Some((NoticeKind::Records, preview)) => {
+                    Some((&it.notice, Some(preview), Some(&it.pending)))
+                }
+                None => Some((&it.notice, None, Some(&it.pending))),
+                Some(_) => None,
+            },
+            _ => None,
+        }
     }
 
+    /// If the notice only announces new messages, lists the indexes of its recipients but their sender.
+    pub fn list_message_readers(&self) -> Option<impl Iterator<Item = u32>> {
+        let (Notice { update, recipients }, ..) = self.split_records()?;
+        let indexes = recipients.iter().map(|(index, _)| *index);
+        let readers = indexes.filter(|&index| update.sender.is_none_or(|it| it.index != index));
+        (update.progress.last_sequence > 0).then_some(readers)
+    }
+}
+
+impl ConversationNotice {
     /// Returns the conversation, and its end at the time of sending.
     pub fn get_preview(&self) -> (ConversationKey, &Preview) {
         (self.notice.update.conversation, &self.preview)
@@ -202,10 +222,6 @@ pub struct OvertakingNotice {
 }
 
 impl OvertakingNotice {
-    pub(crate) fn get_records_notice(&self) -> Option<&Notice> {
-        matches!(self.content, None | Some((NoticeKind::Records, _))).then_some(&self.notice)
-    }
-
     /// Returns `None` unless `notice` has a [`NoticeKind`] or pending records.
     pub(super) fn from_notice(notice: outbox::Notice) -> Option<Self> {
         match notice {
@@ -329,7 +345,11 @@ pub fn build_notices(
     let unsettled = PendingRecords::from_queue(state, update.conversation, last_passed);
     notices.into_iter().map(move |(cell, mut notice)| {
         notice.update.sender.take_if(|sender| sender.cell != cell);
-        let pending = unsettled.select_for_cell(state, update.conversation, cell, last_passed);
+        let mut pending = unsettled.select_for_cell(state, update.conversation, cell, last_passed);
+        // The notice raises the read position of its sender past all of their earlier messages.
+        pending
+            .own_sequences
+            .retain(|&it, own| Some(it) != notice.update.sender || *own > sequence);
         let kind = match topic {
             Topic::DeletionV2(_, number) => {
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
@@ -388,7 +408,7 @@ pub(crate) fn apply_overtaking(
 
 pub(crate) fn apply_conversation_notice(
     state: &mut CellState,
-    ConversationNotice { notice, kind, mut preview }: ConversationNotice,
+    ConversationNotice { notice, kind, preview }: ConversationNotice,
     effects: &mut Effects,
 ) {
     let Update { conversation, progress, .. } = notice.update;
@@ -398,17 +418,7 @@ pub(crate) fn apply_conversation_notice(
         NoticeKind::Deletion(it) if it.record_if_new(state, conversation.get_home_cell()) => None,
         NoticeKind::Deletion(_) => return,
     };
-    if state.clock.get_rules() >= Rules::V0_5 {
-        preview = preview.restrict_to_rows(notice.recipients.iter().filter_map(|&(index, _)| {
-            state.messaging.inboxes.get_row(AccountKey { cell: state.cell, index }, conversation)
-        }));
-    }
-    state.messaging.previews.merge_preview(
-        conversation,
-        preview,
-        state.accounts.get_account_count(),
-        state.clock.get_rules(),
-    );
+    store_preview(state, conversation, preview, notice.recipients.iter().map(|it| it.0));
     apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
     if let NoticeKind::Reconciliation = kind {
         for (index, _) in notice.recipients {
@@ -418,6 +428,22 @@ pub(crate) fn apply_conversation_notice(
                 .reset_count(AccountKey { cell: state.cell, index }, conversation);
         }
     }
+}
+
+/// Stores the `preview` that is about to reach the inboxes with `indexes`.
+pub(super) fn store_preview(
+    state: &mut CellState,
+    conversation: ConversationKey,
+    mut preview: Preview,
+    indexes: impl Iterator<Item = u32>,
+) {
+    let (account_count, rules) = (state.accounts.get_account_count(), state.clock.get_rules());
+    if rules >= Rules::V0_5 {
+        preview = preview.restrict_to_rows(indexes.filter_map(|index| {
+            state.messaging.inboxes.get_row(AccountKey { cell: state.cell, index }, conversation)
+        }));
+    }
+    state.messaging.previews.merge_preview(conversation, preview, account_count, rules);
 }
 
 pub(crate) fn apply_notice(

@@ -21,6 +21,7 @@ mod groups;
 mod import;
 mod inbox;
 mod intents;
+mod own_notices;
 mod peer_names;
 mod pending;
 mod previews;
@@ -41,8 +42,8 @@ pub use changes::{Change, OldChanges};
 pub use commands::{
     AppendMessage, ArchiveChanges, Barrier, ChangeGroup, CloseIntent, Command, CreateGroup,
     DeferRecounts, DetachReadPosition, EraseMessage, EraseMessageV1, GroupChange, MarkRead,
-    MergeNames, MergePage, MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember, Recount,
-    RefuseMessage, RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2,
+    MergeNames, MergePage, MergeSend, MergeView, OpenDirect, OpenIntent, Outcome, PromoteMember,
+    Recount, RefuseMessage, RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2,
     StorePreviews,
 };
 pub use content::{
@@ -59,6 +60,7 @@ pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
+pub use own_notices::{build_sender_preview, is_notice_merged};
 pub use peer_names::{
     Names, NamesNotice, NamesUpdate, NumberedNamesNotice, VersionedNames, build_names_notices,
     find_peer_names, get_peer_revision, list_cells_with_stale_names,
@@ -210,6 +212,10 @@ pub(crate) fn apply_command(
         Command::MergePage(MergePage { merge, excluded_sequences }) => {
             delivery::merge_view(state, merge, &excluded_sequences, effects);
             Ok(Outcome::MergePage(()))
+        }
+        Command::MergeSend(command) => {
+            own_notices::merge_send(state, command, effects);
+            Ok(Outcome::MergeSend(()))
         }
         Command::SetPreview(SetPreview { conversation, preview }) => {
             let (account_count, previews) =
