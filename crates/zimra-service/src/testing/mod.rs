@@ -247,6 +247,11 @@ impl TestCluster {
         self.world.proposed_bytes.get()
     }
 
+    /// Returns the number of commands of `cell` so far.
+    pub(crate) fn count_proposals(&self, cell: CellId) -> usize {
+        self.world.proposal_counts.borrow().get(&cell).copied().unwrap_or(0)
+    }
+
     pub(crate) fn set_seed(&self, seed: u64) {
         self.world.set_seed(seed);
     }

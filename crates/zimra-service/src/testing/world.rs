@@ -84,6 +84,7 @@ pub(super) struct World {
     pub(super) background_delay: Cell<Duration>,
     pub(super) expedited_round_count: Cell<u32>,
     pub(super) proposed_bytes: Cell<usize>,
+    pub(super) proposal_counts: RefCell<BTreeMap<CellId, usize>>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
     /// Whether each cell keeps the rules of version 0.4.0.
     pub(super) has_old_rules: Cell<bool>,
@@ -118,6 +119,7 @@ impl World {
             background_delay: Cell::default(),
             expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
+            proposal_counts: RefCell::default(),
             is_hedge_budget_empty: Cell::new(false),
             has_old_rules: Cell::default(),
             is_background_work_stalled: Cell::new(false),
@@ -233,6 +235,7 @@ impl World {
             true => encode_rules(Rules::V0_4),
             false => command,
         };
+        *self.proposal_counts.borrow_mut().entry(cell).or_default() += 1;
         self.proposed_bytes.update(|bytes| bytes + command.len());
         let mut delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);
         if let Some((byte_delay, end)) = self.slow_cells.borrow_mut().get_mut(&cell) {

@@ -16,6 +16,7 @@ mod late_calls;
 mod lists;
 mod model;
 mod monotonic_reads;
+mod notice_commands;
 mod previews;
 mod queued_sends;
 mod recovery;
