@@ -277,7 +277,12 @@ impl Inboxes {
             if !is_detached {
                 inbox.raise_read_sequence(row_index, last_sequence);
             }
-            self.unused_rows.remove(&row_id);
+            // Only its owner raises a read position beyond the start of a span, which marks the row.
+            let is_used = rules >= Rules::V0_6
+                && spans.last().is_some_and(|span| previous_read > span.previous_sequence);
+            if !is_used {
+                self.unused_rows.remove(&row_id);
+            }
         }
         let row = inbox.rows[row_index];
         if previous_read < row.read_sequence.min(previous.last_sequence) {
