@@ -158,6 +158,12 @@ impl StreamId {
         self.discriminator == ACCOUNT_KIND
     }
 
+    /// Returns whether the stream holds refusals, for which every append and every write searches.
+    pub(super) fn is_refusal_list(self) -> bool {
+        let kinds = [ResultKind::Refusals, ResultKind::Suspensions];
+        kinds.map(|kind| (kind as u64) << KIND_BITS | ACCOUNT_KIND).contains(&self.discriminator)
+    }
+
     /// Returns the number of the post whose replies the stream holds, if it is a reply list.
     pub(super) fn get_parent_sequence(self) -> Option<u32> {
         let is_reply_list = self.discriminator % (1 << KIND_BITS) == REPLIES_KIND;

@@ -6,12 +6,14 @@
 
 use std::ops::RangeInclusive;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use zimra_protocol::codec::{self, DecodeError};
 
 use super::block::{Block, hash_key};
 use super::watermarks::Watermarks;
 use super::{Record, RecordId, RecordRef, StreamId};
-use crate::checkpoint::checkpoint_fields;
+use crate::checkpoint::{Encoder, Section, checkpoint_fields};
 use crate::{PrefetchBatch, Shared, Table};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,8 +39,37 @@ pub(crate) struct EvictedHeader {
 }
 
 #[derive(Default)]
+struct Headers {
+    table: Table<StreamId, Header>,
+    /// Few accounts have one, so this spares nearly every write two searches of `table`.
+    refusal_lists: FxHashSet<StreamId>,
+}
+
+impl Headers {
+    fn index_stream(&mut self, stream: StreamId) {
+        self.refusal_lists.extend(stream.is_refusal_list().then_some(stream));
+    }
+}
+
+impl Section for Headers {
+    fn create_encoder(&self) -> Encoder {
+        self.table.create_encoder()
+    }
+
+    fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        self.index_stream(codec::decode_next(&mut { *input })?);
+        self.table.load_entry(input)
+    }
+
+    #[cfg(test)]
+    fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
+        self.table.add_entry_type(golden, name);
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Tails {
-    headers: Table<StreamId, Header>,
+    headers: Headers,
     /// By the id of each block's last record.
     closed_blocks: Table<RecordId, Shared<Block>>,
 }
@@ -48,30 +79,39 @@ checkpoint_fields!(Tails { headers, closed_blocks });
 impl Tails {
     /// Returns the tail of a stream that has at least one record, even if that is archived.
     pub(crate) fn get_tail(&self, stream: StreamId) -> Option<Tail<'_>> {
-        Some(Tail { stream, header: self.headers.get(&stream)?, tails: self })
+        if stream.is_refusal_list() && !self.headers.refusal_lists.contains(&stream) {
+            return None;
+        }
+        Some(Tail { stream, header: self.headers.table.get(&stream)?, tails: self })
     }
 
     pub(super) fn list_tails(
         &self,
         streams: RangeInclusive<StreamId>,
     ) -> impl DoubleEndedIterator<Item = Tail<'_>> {
-        self.headers.range(streams).map(|(&stream, header)| Tail { stream, header, tails: self })
+        self.headers.table.range(streams).map(|(&stream, header)| Tail {
+            stream,
+            header,
+            tails: self,
+        })
     }
 
     /// Removes a stream without a tail, and returns its header unless it has no record.
     pub(super) fn remove_header(&mut self, stream: StreamId) -> Option<EvictedHeader> {
-        let Header { archived_sequence, watermarks, .. } = self.headers.remove(&stream)?;
+        let Header { archived_sequence, watermarks, .. } = self.headers.table.remove(&stream)?;
         let record_count = archived_sequence as u32;
         (record_count > 0).then_some(EvictedHeader { record_count, watermarks })
     }
 
     pub(super) fn insert_header(&mut self, stream: StreamId, header: EvictedHeader) {
         let (archived_sequence, watermarks) = (header.record_count.into(), header.watermarks);
-        self.headers.insert(stream, Header { archived_sequence, watermarks, open_block: None });
+        self.headers
+            .table
+            .insert(stream, Header { archived_sequence, watermarks, open_block: None });
     }
 
     pub(super) fn prefetch_ends<'a>(streams: impl Iterator<Item = (&'a Self, StreamId)>) {
-        let keys = streams.map(|(tails, stream)| (&tails.headers, stream));
+        let keys = streams.map(|(tails, stream)| (&tails.headers.table, stream));
         let headers = Table::prefetch_values(keys).into_iter();
         let blocks =
             headers.filter_map(|header| Some(header.open_block.as_ref()?.prefetch_target()));
@@ -85,7 +125,8 @@ impl Tails {
         record: &Record,
         floor: u64,
     ) -> (u64, usize) {
-        let header = self.headers.get_or_default(stream);
+        self.headers.index_stream(stream);
+        let header = self.headers.table.get_or_default(stream);
         let sequence = header.get_last_sequence().max(floor) + 1;
         let closed_block = header
             .open_block
@@ -102,7 +143,7 @@ impl Tails {
     pub(super) fn erase_payload(&mut self, (stream, sequence): RecordId) -> Option<isize> {
         let block = match self.find_closed_block((stream, sequence)) {
             Some(key) => self.closed_blocks.get_mut(&key)?,
-            None => self.headers.get_mut(&stream)?.open_block.as_mut()?,
+            None => self.headers.table.get_mut(&stream)?.open_block.as_mut()?,
         };
         let previous_bytes = block.get_size_bytes() as isize;
         block.erase_payload(sequence).then(|| block.get_size_bytes() as isize - previous_bytes)
@@ -119,7 +160,7 @@ impl Tails {
         let mut removed_bytes = 0;
         loop {
             let closed_key = self.find_closed_block((stream, 0));
-            let Some(header) = self.headers.get_mut(&stream) else { return removed_bytes };
+            let Some(header) = self.headers.table.get_mut(&stream) else { return removed_bytes };
             let oldest_block = match &closed_key {
                 Some(key) => self.closed_blocks.get_mut(key),
                 None => header.open_block.as_mut(),
