@@ -369,7 +369,11 @@ pub fn build_notices(
     })
 }
 
-pub(crate) fn prefetch_notices<'a>(state: &CellState, notices: impl Iterator<Item = &'a Notice>) {
+pub(crate) fn prefetch_notices<'a>(
+    state: &CellState,
+    notices: impl Iterator<Item = &'a Notice> + Clone,
+) {
+    state.messaging.previews.prefetch_previews(notices.clone().map(Notice::get_conversation));
     let recipients = notices.flat_map(|notice| &notice.recipients);
     Inboxes::prefetch_updates(recipients.map(|(index, _)| (&state.messaging.inboxes, *index)));
 }

@@ -16,7 +16,7 @@ use super::row::Row;
 use super::view::{Progress, Span};
 use crate::checkpoint::checkpoint_fields;
 use crate::streams::{Record, RecordRef};
-use crate::{CellState, Rules, Table};
+use crate::{CellState, Rules, Table, prefetch_value};
 
 /// A longer message has no preview.
 const MAX_PAYLOAD_BYTES: usize = 512;
@@ -206,6 +206,13 @@ impl Previews {
     /// Returns whether `preview` would replace the stored one.
     pub fn is_newer(&self, conversation: ConversationKey, preview: &Preview) -> bool {
         self.previews.get(&conversation).is_none_or(|it| preview.is_newer_than(it))
+    }
+
+    /// Starts loading the stored previews of `conversations`.
+    pub(super) fn prefetch_previews(&self, conversations: impl Iterator<Item = ConversationKey>) {
+        for preview in Table::prefetch_values(conversations.map(|key| (&self.previews, key))) {
+            prefetch_value(&*preview.0);
+        }
     }
 
     /// Stores `preview` if it is newer, in a cell of `account_count` accounts.
