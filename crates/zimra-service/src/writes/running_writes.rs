@@ -2,38 +2,31 @@
 
 use std::cell::RefCell;
 
-use rustc_hash::FxHashMap;
+use slab::Slab;
 use zimra_protocol::{AccountKey, IdempotencyKey};
 
-type WriteId = (AccountKey, IdempotencyKey);
-
-/// The number of handlers that this worker runs for each write.
+/// The write of each handler that this worker runs. Only the repeat of a refused write searches it.
 #[derive(Default)]
-pub(crate) struct RunningWrites(RefCell<FxHashMap<WriteId, usize>>);
+pub(crate) struct RunningWrites(RefCell<Slab<(AccountKey, IdempotencyKey)>>);
 
 impl RunningWrites {
     /// Marks the write of `account` with `key` as running until the result is dropped.
     pub(super) fn begin_write(&self, account: AccountKey, key: &IdempotencyKey) -> WriteGuard<'_> {
-        let id = (account, key.clone());
-        *self.0.borrow_mut().entry(id.clone()).or_default() += 1;
-        WriteGuard { writes: self, id }
+        WriteGuard { writes: self, index: self.0.borrow_mut().insert((account, key.clone())) }
     }
 
     pub(super) fn contains_write(&self, account: AccountKey, key: &IdempotencyKey) -> bool {
-        self.0.borrow().contains_key(&(account, key.clone()))
+        self.0.borrow().iter().any(|(_, write)| write.0 == account && write.1 == *key)
     }
 }
 
 pub(super) struct WriteGuard<'a> {
     writes: &'a RunningWrites,
-    id: WriteId,
+    index: usize,
 }
 
 impl Drop for WriteGuard<'_> {
     fn drop(&mut self) {
-        let mut counts = self.writes.0.borrow_mut();
-        if let Some((id, count @ 2..)) = counts.remove_entry(&self.id) {
-            counts.insert(id, count - 1);
-        }
+        self.writes.0.borrow_mut().remove(self.index);
     }
 }
