@@ -67,7 +67,7 @@ fn sign_up(
 
 fn use_posts(cluster: &mut Cluster, author: Credentials, reader: Credentials) -> Option<()> {
     use PostRequest::*;
-    let create = CreatePost { text: "ሰላም".into(), reply_to: None };
+    let create = CreatePost { text: "ሰላም".into(), reply_to: None, attachments: Vec::new() };
     let Response::Post(post, _) = execute_operation(cluster, author.token, create)? else {
         return None;
     };
@@ -78,7 +78,7 @@ fn use_posts(cluster: &mut Cluster, author: Credentials, reader: Credentials) ->
         ListBlocks { page },
         SetBlocked { account_id, is_blocked: false },
         SetFollowing { account_id, is_following: true },
-        CreatePost { text: "reply".into(), reply_to: Some(post_id) },
+        CreatePost { text: "reply".into(), reply_to: Some(post_id), attachments: Vec::new() },
         GetFeed { position: SyncPosition::Newest, limit: 2 },
         GetPost { post_id },
         ListReplies { post_id, page },

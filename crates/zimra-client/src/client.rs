@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{self, Instant};
+use zimra_config::MediaConfig;
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
 use zimra_protocol::hash::hash_value;
@@ -18,6 +19,7 @@ use crate::command_queue::CommandQueue;
 use crate::dispatcher::{Command, Reply, ReplySender};
 use crate::driver::Driver;
 use crate::event_buffer::create_buffer;
+use crate::media::Transfers;
 use crate::response::FromResponse;
 use crate::status::SharedStatus;
 use crate::{Cluster, EventStream, RetryTrace, SatelliteChange, Session, Statistics, generate_key};
@@ -50,6 +52,7 @@ pub(crate) struct Shared {
     byte_permits: Semaphore,
     next_stream_key: AtomicU64,
     status: SharedStatus,
+    transfers: Transfers,
 }
 
 impl fmt::Debug for Shared {
@@ -100,6 +103,7 @@ impl Client {
             byte_permits: Semaphore::new(MAX_PENDING_BYTES),
             next_stream_key: AtomicU64::new(0),
             status: SharedStatus::default(),
+            transfers: Transfers::default(),
         });
         let driver = Driver::new(cluster, location, Arc::downgrade(&shared), shared.status.clone());
         Ok((Self { shared, timeout: None }, driver))
@@ -201,6 +205,15 @@ impl Client {
     /// A restore by a version up to 0.4.0 does not count: see [`zimra_protocol::STRICT_GENERATION_FLAG`].
     pub fn is_cluster_restored(&self) -> bool {
         self.shared.cluster.is_restored()
+    }
+
+    /// Returns the quota and expiry of files, as this client's copy of `cluster.toml` has them.
+    pub fn get_media_config(&self) -> MediaConfig {
+        self.shared.cluster.get_config().media
+    }
+
+    pub(crate) fn get_transfers(&self) -> &Transfers {
+        &self.shared.transfers
     }
 
     /// Returns whether a connection to a satellite is established.

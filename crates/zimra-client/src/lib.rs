@@ -18,10 +18,12 @@ mod driver;
 #[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod event_buffer;
 mod event_stream;
+mod media;
 mod response;
 mod session;
 mod sockets;
 mod status;
+mod transfer_window;
 
 pub use client::Client;
 pub use cluster::{Cluster, OpenError};
@@ -31,8 +33,8 @@ pub use session::Session;
 pub use status::{ChangeCause, RetryTrace, SatelliteChange, Statistics};
 pub use zimra_orbit::Location;
 pub use zimra_protocol::{
-    AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, PostId, SessionId, Token,
-    api,
+    AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, MediaId, PostId,
+    SessionId, Token, UploadId, api,
 };
 
 /// The client's logic without a task, for the simulator and the benchmark. It is no stable interface.

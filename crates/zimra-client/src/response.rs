@@ -1,8 +1,9 @@
 //! Conversion of a [`Response`] to the result type of a typed method.
 
+use bytes::Bytes;
 use zimra_protocol::api::{
-    AccountSummary, Conversation, Credentials, FeedPage, Message, Page, Post, Profile, Receipt,
-    Response, SessionInfo, SyncPage,
+    AccountSummary, Conversation, Credentials, FeedPage, Media, Message, Page, Post, Profile,
+    Receipt, Response, SessionInfo, SyncPage, Upload,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
@@ -60,6 +61,8 @@ implement_from_response! {
     Conversation: Response::Conversation(conversation) => *conversation,
     SyncPage<Conversation>: Response::Conversations(page) => page,
     Acknowledged<Message>: Response::Message(value, receipt) => Self { value, receipt },
+    Upload: Response::Upload(upload) => upload,
+    (Media, Bytes): Response::MediaPart(media, bytes) => (media, bytes.0),
     MessagePage: Response::Messages { items, has_more } => Self { items, has_more },
 }
 

@@ -1,12 +1,12 @@
 //! [`Session`]: a typed method for every operation that needs a token.
 
 use zimra_protocol::api::{
-    AccountRequest, AccountSummary, Conversation, ConversationRequest, FeedPage, Message,
-    MessageRange, Operation, Page, PageQuery, Password, Post, PostRequest, Profile, Request, Role,
-    SendOptions, SessionInfo, SyncPage, SyncPosition,
+    AccountRequest, AccountSummary, Attachment, Conversation, ConversationRequest, FeedPage,
+    Message, MessageRange, Operation, Page, PageQuery, Password, Post, PostRequest, Profile,
+    Request, Role, SendOptions, SessionInfo, SyncPage, SyncPosition,
 };
 use zimra_protocol::{
-    AccountId, ConversationId, Cursor, Error, IdempotencyKey, PostId, SessionId, Token,
+    AccountId, ConversationId, Cursor, Error, IdempotencyKey, MediaId, PostId, SessionId, Token,
 };
 
 use crate::{Acknowledged, Client, EventStream, FromResponse, MessagePage};
@@ -60,17 +60,24 @@ impl Session {
         self.client.subscribe(self.token, since, Some(backlog_limit)).await
     }
 
-    async fn execute<T: FromResponse>(&self, operation: impl Into<Operation>) -> Result<T, Error> {
+    pub(crate) fn get_default_key(&self) -> Option<IdempotencyKey> {
+        self.default_key.as_deref().cloned()
+    }
+
+    pub(crate) async fn execute<T: FromResponse>(
+        &self,
+        operation: impl Into<Operation>,
+    ) -> Result<T, Error> {
         self.execute_with_key(operation, None).await
     }
 
-    async fn execute_with_key<T: FromResponse>(
+    pub(crate) async fn execute_with_key<T: FromResponse>(
         &self,
         operation: impl Into<Operation>,
         idempotency_key: Option<IdempotencyKey>,
     ) -> Result<T, Error> {
         let operation = operation.into();
-        let idempotency_key = idempotency_key.or_else(|| self.default_key.as_deref().cloned());
+        let idempotency_key = idempotency_key.or_else(|| self.get_default_key());
         let request = Request { token: Some(self.token), idempotency_key, operation };
         T::from_response(self.client.execute(request).await?)
     }
@@ -146,7 +153,18 @@ impl Session {
         reply_to: Option<PostId>,
         key: Option<IdempotencyKey>,
     ) -> Result<Acknowledged<Post>, Error> {
-        let request = PostRequest::CreatePost { text: text.into(), reply_to };
+        self.create_post_with_attachments(text, reply_to, Vec::new(), key).await
+    }
+
+    /// Like [`Self::create_post`], with files from [`Self::upload_media`].
+    pub async fn create_post_with_attachments(
+        &self,
+        text: impl Into<String>,
+        reply_to: Option<PostId>,
+        attachments: Vec<Attachment<MediaId>>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Acknowledged<Post>, Error> {
+        let request = PostRequest::CreatePost { text: text.into(), reply_to, attachments };
         self.execute_with_key(request, key).await
     }
 
@@ -280,7 +298,7 @@ impl Session {
         self.send_message_with_options(conversation_id, text, SendOptions::default(), key).await
     }
 
-    /// Like [`Self::send_message`], with optional fields such as a quote or the read position.
+    /// Like [`Self::send_message`], with optional fields such as a quote, attachments or the read position.
     pub async fn send_message_with_options(
         &self,
         conversation_id: ConversationId,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
 use zimra_protocol::{SatelliteId, Slot, Timestamp, WorkerLayout};
 
-use crate::{ConfigError, EmulationConfig, LimitsConfig, PasswordHashConfig};
+use crate::{ConfigError, EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig};
 
 /// The settings that all satellites and clients of a cluster share.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +73,8 @@ pub struct ClusterConfig {
     pub emulation: EmulationConfig,
     /// Rate limits.
     pub limits: LimitsConfig,
+    /// The quota and expiry of files.
+    pub media: MediaConfig,
     /// The cost of hashing a password.
     pub password_hash: PasswordHashConfig,
 }

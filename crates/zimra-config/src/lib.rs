@@ -15,5 +15,5 @@ mod validation;
 pub use cluster::ClusterConfig;
 pub use data_directory::DataDirectory;
 pub use file::ConfigError;
-pub use sections::{EmulationConfig, LimitsConfig, PasswordHashConfig, RateLimit};
+pub use sections::{EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig, RateLimit};
 pub use shared_settings::{ABSENT_VALUE, ID_KEY_NAME, SharedSettings, get_mismatch_advice};

@@ -48,6 +48,16 @@ pub struct LimitsConfig {
     pub account_new_conversations: RateLimit,
 }
 
+/// The `[media]` table: limits of users' files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MediaConfig {
+    /// What one account may upload in a day.
+    pub account_mib_per_day: u32,
+    /// The least time for which a file of a message is kept.
+    pub message_retention_s: u32,
+}
+
 /// The `[password_hash]` table: Argon2id parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -23,6 +23,8 @@ impl ClusterConfig {
             ("archive_shard_count", self.archive_shard_count.into(), 1..=16_384),
             ("post_cache_mib", self.post_cache_mib, 1..=1 << 20),
             ("deleted_text_retention_s", self.deleted_text_retention_s, 2..=86_400),
+            ("media.account_mib_per_day", self.media.account_mib_per_day, 1..=1 << 14),
+            ("media.message_retention_s", self.media.message_retention_s, 10..=u32::MAX),
             ("password_hash.memory_kib", self.password_hash.memory_kib, 8..=1 << 20),
             ("password_hash.iteration_count", self.password_hash.iteration_count, 1..=100),
         ] {

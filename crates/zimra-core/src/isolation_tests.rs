@@ -66,7 +66,7 @@ impl Harness {
             address: WorkerAddress { satellite: SatelliteId(0), worker: 1 },
             schedule: cluster.build_schedule().unwrap().into(),
             cluster,
-            shared: SharedState::new(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default())),
+            shared: SharedState::in_memory(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default())),
             seed: [0; 32],
             replication: Default::default(),
             work_scale: 1,

@@ -16,7 +16,14 @@ use crate::{
 };
 
 /// The fields of a [`Post`]. They have its encoding, and decode without its three allocations.
-type BorrowedPost<'a> = (PostId, (AccountId, &'a str, &'a str), &'a str, Option<PostId>, Timestamp);
+type BorrowedPost<'a> = (
+    PostId,
+    (AccountId, &'a str, &'a str),
+    &'a str,
+    Option<PostId>,
+    Timestamp,
+    Vec<api::Attachment>,
+);
 
 /// Converts API values to history values, with the cluster's id cipher.
 #[derive(Clone)]
@@ -38,7 +45,7 @@ impl Translator {
             None => &[],
         });
         let call = match &request.operation {
-            api::Operation::Account(_) => None,
+            api::Operation::Account(_) | api::Operation::Media(_) => None,
             api::Operation::Post(request) => self.translate_post_request(account, key, request),
             api::Operation::Conversation(request) => {
                 self.translate_conversation_request(account, key, request)
@@ -89,7 +96,7 @@ impl Translator {
                 SyncPosition::Before(cursor) => FeedPosition::Before(Fingerprint::new(&cursor.0)),
                 SyncPosition::Since(cursor) => FeedPosition::Since(Fingerprint::new(&cursor.0)),
             }),
-            PostRequest::CreatePost { ref text, reply_to } => Call::Append {
+            PostRequest::CreatePost { ref text, reply_to, .. } => Call::Append {
                 stream: StreamKey::Posts(account),
                 key,
                 digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),

@@ -11,7 +11,7 @@ use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
 use zimra_protocol::{IdCipher, LogRecord, MemoryPart, SatelliteId, WorkerAddress, WorkerLayout};
 use zimra_storage::{
-    ARCHIVE_DIRECTORY, ArchiveStore, SatelliteDirectory, Wal, WalConfig, WalEvent,
+    ARCHIVE_DIRECTORY, ArchiveStore, MediaFiles, SatelliteDirectory, Wal, WalConfig, WalEvent,
 };
 use zimra_transport::{Credential, Network, Role};
 
@@ -96,6 +96,7 @@ impl Satellite {
             (TAIL_AGES_PER_VERIFICATION * u64::from(cluster.archive_tail_age_s))
                 .clamp(MIN_VERIFICATION_INTERVAL_S, MAX_VERIFICATION_INTERVAL_S),
         );
+        let media = Arc::new(MediaFiles::open(directory.get_path())?);
         let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
         let archive_scope = MemoryPart::Archive.enter_scope();
         let archive = Arc::new(ArchiveStore::open(
@@ -134,7 +135,7 @@ impl Satellite {
         });
         let satellite = Arc::new(Self {
             id,
-            shared: SharedState::new(cipher, archive.clone()),
+            shared: SharedState::new(cipher, archive.clone(), media),
             network: Arc::new(Network::new(
                 &credential,
                 cluster.clone(),

@@ -2,7 +2,7 @@
 //!
 //! An id is one AES-128 block: an 8-bit type tag, a 54-bit account key and a 64-bit value. The
 //! permutation hides the home cell, and decryption rejects a block with another tag or with a value
-//! out of range. An id grants no access by itself.
+//! out of range. Only the id of a file grants access by itself.
 //!
 //! A cluster that is restored from a backup assigns the lost keys and positions again. So that an
 //! old id or cursor cannot name the new data, the block is XORed with the restore generation. A
@@ -12,10 +12,11 @@
 use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 
+use crate::api::Media;
 use crate::limits::MAX_FEED_ENTRIES;
 use crate::{
-    AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, PostId, PostKey,
-    SessionId, SessionKey,
+    AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, MediaId, MediaKey,
+    PostId, PostKey, SessionId, SessionKey, UploadId,
 };
 
 /// The bit of a restore generation that makes it invalidate session ids and message cursors too.
@@ -27,6 +28,8 @@ const SESSION_TAG: u8 = 2;
 const POST_TAG: u8 = 3;
 const DIRECT_TAG: u8 = 4;
 const GROUP_TAG: u8 = 5;
+const MEDIA_TAG: u8 = 6;
+const UPLOAD_TAG: u8 = 7;
 const SECRET_TAG: u8 = 15;
 /// This tag and all above it are [`CursorKind::EvictedPosts`] with a lifetime of 0, 1 and so on.
 const FIRST_LIFETIME_TAG: u8 = (256 - MAX_FEED_ENTRIES) as u8;
@@ -121,6 +124,27 @@ impl IdCipher {
     pub fn decrypt_post(&self, id: PostId) -> Option<PostKey> {
         let (author, value) = self.decrypt(POST_TAG, id.0)?;
         Some(PostKey { author, sequence: value.try_into().ok()? })
+    }
+
+    /// Returns a complete file as users see it.
+    pub fn encrypt_media(&self, key: MediaKey) -> Media {
+        let media_id = MediaId(self.encrypt(MEDIA_TAG, key.owner, key.to_bits()));
+        Media { media_id, media_type: key.media_type, byte_count: key.byte_count }
+    }
+
+    /// Returns the key of a media id that this cluster issued.
+    pub fn decrypt_media(&self, id: MediaId) -> Option<MediaKey> {
+        self.decrypt(MEDIA_TAG, id.0).and_then(|(owner, bits)| MediaKey::from_bits(owner, bits))
+    }
+
+    /// Returns the id of the upload of a file.
+    pub fn encrypt_upload(&self, key: MediaKey) -> UploadId {
+        UploadId(self.encrypt(UPLOAD_TAG, key.owner, key.to_bits()))
+    }
+
+    /// Returns the key of an upload id that this cluster issued.
+    pub fn decrypt_upload(&self, id: UploadId) -> Option<MediaKey> {
+        self.decrypt(UPLOAD_TAG, id.0).and_then(|(owner, bits)| MediaKey::from_bits(owner, bits))
     }
 
     /// Returns the id of a conversation.

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::CellId;
+use crate::api::{MediaPurpose, MediaType};
+use crate::{CellId, MediaName};
 
 /// An account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,6 +44,43 @@ pub struct PostKey {
     pub author: AccountKey,
     /// The post's sequence number in the author's stream, from 1.
     pub sequence: u32,
+}
+
+/// A file. It has all that a message or post shows of it, so attaching it needs no lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MediaKey {
+    /// The account that uploaded the file, whose archive holders store it.
+    pub owner: AccountKey,
+    /// What the file is for.
+    pub purpose: MediaPurpose,
+    /// The number of the record that declares the file.
+    pub sequence: u32,
+    /// The content type.
+    pub media_type: MediaType,
+    /// The size.
+    pub byte_count: u32,
+}
+
+impl MediaKey {
+    /// Returns the file's name within the cell of its owner.
+    pub fn get_name(self) -> MediaName {
+        MediaName { owner: self.owner.index, purpose: self.purpose, sequence: self.sequence }
+    }
+
+    /// Packs all but the owner: 32 bits of `sequence`, 2 of `purpose`, 6 of the type and 24 of the size.
+    pub(crate) fn to_bits(self) -> u64 {
+        let Self { purpose, sequence, media_type, byte_count, .. } = self;
+        let low_bits = (purpose as u32) << 30 | u32::from(media_type.0) << 24 | byte_count;
+        u64::from(sequence) << 32 | u64::from(low_bits)
+    }
+
+    /// Reverses [`Self::to_bits`].
+    pub(crate) fn from_bits(owner: AccountKey, bits: u64) -> Option<Self> {
+        let (sequence, bits) = ((bits >> 32) as u32, bits as u32);
+        let purpose = *MediaPurpose::ALL.get(bits as usize >> 30)?;
+        let (media_type, byte_count) = (MediaType((bits >> 24) as u8 % 64), bits % (1 << 24));
+        Some(Self { owner, purpose, sequence, media_type, byte_count })
+    }
 }
 
 /// A conversation.

@@ -22,6 +22,7 @@ mod key_value_store;
 mod keys;
 pub mod limits;
 mod log;
+mod media_store;
 mod memory;
 pub mod prefetch;
 mod public_ids;
@@ -39,10 +40,13 @@ pub use ids::{
     CellId, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout,
 };
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
-pub use keys::{AccountKey, ConversationKey, PostKey, SessionKey};
+pub use keys::{AccountKey, ConversationKey, MediaKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
+pub use media_store::{MediaDirectory, MediaName, MediaStage, MediaStore};
 pub use memory::{MemoryPart, MemoryScope};
-pub use public_ids::{AccountId, ConversationId, Cursor, ParseIdError, PostId, SessionId, Token};
+pub use public_ids::{
+    AccountId, ConversationId, Cursor, MediaId, ParseIdError, PostId, SessionId, Token, UploadId,
+};
 pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};
 pub use state_machine::{RecoveryOrder, StateMachine};

@@ -37,6 +37,16 @@ pub const MAX_GROUP_JOINS: usize = 256;
 pub const MAX_FOLLOWED_ACCOUNTS: usize = 10_000;
 /// The entries that a feed holds.
 pub const MAX_FEED_ENTRIES: usize = 200;
+/// A file.
+pub const MAX_MEDIA_BYTES: u32 = 1024 * 1024;
+/// A part of a file starts at a multiple of this, and ends at one or at the end of the file.
+pub const MEDIA_BLOCK_BYTES: u32 = 1024;
+/// The bytes of a file in one request to a satellite, or in its reply.
+pub const MAX_MEDIA_PART_BYTES: u32 = 128 * 1024;
+/// The attachments of one message or post.
+pub const MAX_ATTACHMENTS: usize = 4;
+/// The description of an attachment.
+pub const MAX_DESCRIPTION_BYTES: usize = 1024;
 /// The items of one page.
 pub const MAX_PAGE_ITEMS: u32 = 200;
 /// The items of a page when the request gives no limit.

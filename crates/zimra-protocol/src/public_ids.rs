@@ -67,6 +67,16 @@ define_public_id! {
 }
 
 define_public_id! {
+    /// A complete file. It cannot be guessed, and lets any account read the file.
+    MediaId
+}
+
+define_public_id! {
+    /// The upload of a file.
+    UploadId
+}
+
+define_public_id! {
     /// A position in a list or event stream.
     Cursor
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::import::ImportBatch;
 
-use crate::{accounts, archive, messaging, outbox, publishing, recovery};
+use crate::{accounts, archive, media, messaging, outbox, publishing, recovery};
 
 /// The round trip from a cell to the nearest holder of most archive partitions.
 const ARCHIVE_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -44,6 +44,7 @@ pub enum CellCall {
     ArchiveDueRecords,
     ReplaceLostRecords,
     Recovery(recovery::CellCall),
+    Media(media::CellCall),
 }
 
 /// The reply to a [`CellCall`].
@@ -57,6 +58,7 @@ pub enum CellReply {
     Archive(archive::CellReply),
     Archived,
     Recovery(recovery::CellReply),
+    Media(media::CellReply),
 }
 
 /// A call to one worker of one satellite.
@@ -67,6 +69,7 @@ pub enum WorkerCall {
     Archive(archive::WorkerCall),
     Accounts(accounts::WorkerCall),
     Recovery(recovery::WorkerCall),
+    Media(archive::MediaCall),
 }
 
 /// The reply to a [`WorkerCall`].
@@ -77,6 +80,7 @@ pub enum WorkerReply {
     Archive(archive::WorkerReply),
     Accounts(accounts::WorkerReply),
     Recovery(recovery::WorkerReply),
+    Media(archive::MediaReply),
 }
 
 impl WorkerReply {

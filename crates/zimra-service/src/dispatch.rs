@@ -13,7 +13,7 @@ use crate::{
     CallOptions, CellCall, CellReply, ReplyWindow, Service, StreamRequest, WorkerCall, WorkerReply,
     recovery,
 };
-use crate::{accounts, archive, clock, handoff_flush, messaging, outbox, publishing};
+use crate::{accounts, archive, clock, handoff_flush, media, messaging, outbox, publishing};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
     timeout: Duration::from_secs(10),
@@ -99,6 +99,9 @@ impl Service {
             Operation::Conversation(operation) => {
                 messaging::handle_request(self, request, operation).await
             }
+            Operation::Media(operation) => {
+                Box::pin(media::handle_request(self, request, operation)).await
+            }
         }
     }
 
@@ -128,6 +131,9 @@ impl Service {
             }
             CellCall::Archive(call) => {
                 archive::handle_cell_call(self, cell, call).await.map(CellReply::Archive)
+            }
+            CellCall::Media(call) => {
+                Box::pin(media::handle_cell_call(self, cell, call)).await.map(CellReply::Media)
             }
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
@@ -163,6 +169,9 @@ impl Service {
             }
             WorkerCall::Archive(call) => {
                 archive::handle_worker_call(self, call).await.map(WorkerReply::Archive)
+            }
+            WorkerCall::Media(call) => {
+                Box::pin(archive::handle_media_call(self, call)).await.map(WorkerReply::Media)
             }
             WorkerCall::Recovery(call) => {
                 Ok(WorkerReply::Recovery(recovery::handle_worker_call(self, call)))

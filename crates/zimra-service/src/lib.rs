@@ -4,7 +4,7 @@
 //!   satellite share.
 //! - [`Host`] is all that a handler can do: read and propose to local cells, and send a
 //!   [`CellCall`] or [`WorkerCall`]. The node core implements it.
-//! - The modules `accounts`, `messaging` and `publishing` implement the API. `writes` runs their
+//! - The modules `accounts`, `messaging`, `publishing` and `media` implement the API. `writes` runs their
 //!   writes, `outbox` delivers notices between cells, and `archive` stores old records.
 //!
 //! The core runs a request again on the next holder after a lease change, so every handler is
@@ -19,6 +19,7 @@ mod clock;
 mod dispatch;
 mod handoff_flush;
 mod host;
+mod media;
 mod messaging;
 mod names;
 mod notices;

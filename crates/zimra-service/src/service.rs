@@ -13,8 +13,8 @@ use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
-    CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MonotonicTime, Priority,
-    WorkerAddress,
+    CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MediaStore, MonotonicTime,
+    Priority, WorkerAddress,
 };
 use zimra_social::{Command, Outcome, TypedRequest};
 
@@ -36,13 +36,22 @@ pub struct SharedState {
 }
 
 impl SharedState {
-    /// Creates the state from the cluster's `cipher` and the satellite's `archive` store.
-    pub fn new(cipher: IdCipher, archive: Arc<dyn KeyValueStore>) -> Self {
+    /// Creates the state from the cluster's `cipher` and the satellite's `archive` and `media` stores.
+    pub fn new(
+        cipher: IdCipher,
+        archive: Arc<dyn KeyValueStore>,
+        media: Arc<dyn MediaStore>,
+    ) -> Self {
         Self {
             cipher,
-            archive: Arc::new(archive::Holder::new(archive)),
+            archive: Arc::new(archive::Holder::new(archive, media)),
             cache_segment_count: Arc::default(),
         }
+    }
+
+    /// Like [`Self::new`], with both stores in `store`.
+    pub fn in_memory(cipher: IdCipher, store: Arc<archive::MemoryStore>) -> Self {
+        Self::new(cipher, store.clone(), store)
     }
 }
 
@@ -61,6 +70,7 @@ pub struct ServiceState {
     pub(crate) unreachable_cells: UnreachableCells,
     pub(crate) handoff_times: HandoffTimes,
     pub(crate) running_writes: RunningWrites,
+    pub(crate) expiring_cells: crate::media::ExpiringCells,
     pub(crate) clock: clock::WorkerState,
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
@@ -98,6 +108,7 @@ impl Service {
             unreachable_cells: UnreachableCells::default(),
             handoff_times: HandoffTimes::default(),
             running_writes: RunningWrites::default(),
+            expiring_cells: crate::media::ExpiringCells::default(),
             clock: clock::WorkerState::default(),
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),

@@ -6,8 +6,8 @@ use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation}
 use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
-    AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, messaging, outbox,
-    publishing, recovery, streams,
+    AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, media, messaging,
+    outbox, publishing, recovery, streams,
 };
 
 /// An entry of a cell's log.
@@ -30,6 +30,7 @@ pub enum Command {
     Recovery(recovery::Command),
     /// Lets a [`RecordedWrite`] store the success of a write whose effect the cell already has.
     NoOperation,
+    Media(media::Command),
 }
 
 impl Command {
@@ -90,6 +91,7 @@ pub enum Outcome {
     ClockAdvanced,
     RulesSet,
     Recovery(recovery::Outcome),
+    Media(media::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.

@@ -1,7 +1,8 @@
 //! The encodings of commands, checkpoint sections and the payloads of records.
 
 use zimra_golden::Golden;
-use zimra_protocol::CellId;
+use zimra_protocol::api::Attachment;
+use zimra_protocol::{CellId, MediaKey};
 
 use crate::checkpoint::Checkpoint;
 use crate::messaging::{Content, MessagePart, OldChanges, PreviewFields, StreamPass, StreamPassV1};
@@ -41,6 +42,8 @@ fn payloads_match_their_golden_file() {
         .add_type::<Vec<DeferredTopic>>("topic_chunk")
         .add_type::<EvictedHeader>("reply_list_header")
         .add_type::<WriteResult>("result")
+        .add_type::<crate::media::MediaRecord>("media")
+        .add_type::<Vec<Attachment<MediaKey>>>("post_attachments")
         .add_type::<PreviewFields<Record>>("preview")
         .add_type::<MessagePart>("message_part")
         .assert_file("golden/payloads.txt");

@@ -1,7 +1,7 @@
 //! The deterministic state machine of one cell. It knows nothing of satellites and does no I/O.
 //!
 //! - [`CellState`] applies a [`Command`] and returns an [`Outcome`] for the proposer and
-//!   [`Effects`] for the holder. [`accounts`], [`messaging`] and [`publishing`] hold the rules.
+//!   [`Effects`] for the holder. [`accounts`], [`messaging`], [`publishing`] and [`media`] hold the rules.
 //! - [`streams`] stores the numbered records of conversations, posts and reply lists.
 //! - [`outbox`] records what other cells have yet to learn.
 //! - [`CellClock`] is the only time by which stored state expires.
@@ -17,6 +17,7 @@ pub mod defects;
 #[cfg(test)]
 mod golden_tests;
 mod keyed_write;
+pub mod media;
 pub mod messaging;
 pub mod outbox;
 mod outbox_series;

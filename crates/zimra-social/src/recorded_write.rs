@@ -6,7 +6,8 @@ use zimra_protocol::codec::Encoded;
 
 use crate::streams::{Append, AppendOutcome, ResultKind, ResultLookup, ResultQuery, WriteResult};
 use crate::{
-    CellState, Command, Effects, Outcome, Rules, TypedRequest, accounts, messaging, publishing,
+    CellState, Command, Effects, Outcome, Rules, TypedRequest, accounts, media, messaging,
+    publishing,
 };
 
 /// The command of a request that has an idempotency key, with the name of its result.
@@ -78,6 +79,7 @@ define_append_commands! {
     Messaging(messaging::RefuseMessage.0),
     Accounts(accounts::RefuseAppend.0),
     Publishing(publishing::CreatePost.append),
+    Media(media::CreateUpload.append),
 }
 
 fn apply_once(

@@ -7,6 +7,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 use crate::accounts::{self, AccountLimit, Accounts, Erasures, SignInLimits, TokenBucket};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
+use crate::media::{self, MediaState};
 use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, FollowHistories, Publishing};
@@ -56,6 +57,8 @@ pub struct CellState {
     pub archive_mismatch_count: Option<u32>,
     /// By account index, the unfinished recounts of posts.
     pub post_recounts: Table<u32, publishing::PostRecount>,
+    /// Uploads, quotas, expiries and avatars.
+    pub media: MediaState,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -108,6 +111,7 @@ checkpoint_fields!(CellState {
     messaging.succession,
     streams.memberships,
     messaging.inboxes.detached_rows,
+    media,
 });
 
 impl CellState {
@@ -131,6 +135,7 @@ impl CellState {
             former_hash_costs: Table::default(),
             archive_mismatch_count: None,
             post_recounts: Table::default(),
+            media: MediaState::default(),
         }
     }
 
@@ -215,6 +220,7 @@ impl CellState {
             Command::Recovery(command) => {
                 Ok(Outcome::Recovery(recovery::apply_command(self, command, effects)))
             }
+            Command::Media(command) => media::apply_command(self, command).map(Outcome::Media),
             Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),

@@ -2,12 +2,13 @@
 //!
 //! [`SatelliteDirectory`] locks a directory and checks that it belongs to this satellite. [`Wal`]
 //! is the write-ahead log that all of the satellite's replication groups share. [`ArchiveStore`]
-//! holds its archive shards.
+//! holds its archive shards, and [`MediaFiles`] their users' files.
 
 mod archive;
 mod directory;
 mod error;
 mod log;
+mod media;
 mod purge_timer;
 mod slots;
 mod verification;
@@ -16,6 +17,7 @@ mod wal;
 pub use archive::{ARCHIVE_DIRECTORY, ArchiveFault, ArchiveLoader, ArchiveStore};
 pub use directory::{SatelliteDirectory, create_directory, create_directory_with_mode};
 pub use error::StorageError;
+pub use media::MediaFiles;
 pub use slots::{load_slots, store_slots};
 pub use wal::{DiskFault, Replay, Submission, Wal, WalConfig, WalEvent, WalLoader};
 

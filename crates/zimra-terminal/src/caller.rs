@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use zimra_client::api::{Operation, Request};
-use zimra_client::{Client, ErrorCode, FromResponse, IdempotencyKey, Token};
+use zimra_client::{Client, ErrorCode, FromResponse, IdempotencyKey, Session, Token};
 
 use crate::extract::get_header;
 use crate::problem::{Problem, Result, create_field_problem};
@@ -40,6 +40,12 @@ impl Caller {
         }
         let reason = "this header is required: send a unique string, preferably a UUIDv7";
         Err(create_field_problem(ErrorCode::InvalidRequest, KEY_HEADER, reason))
+    }
+
+    /// Returns a session for a transfer, each of whose requests has the timeout of a read, and the key.
+    pub(crate) fn into_session(self) -> (Session, Option<IdempotencyKey>) {
+        let AnonymousCaller { client, idempotency_key } = self.anonymous;
+        (client.with_timeout(READ_TIMEOUT).create_session(self.token), idempotency_key)
     }
 
     pub(crate) async fn execute<T: FromResponse>(

@@ -33,15 +33,23 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        match Bytes::from_request(request, state).await {
-            Ok(bytes) => parse_body(&bytes).map(Self),
-            Err(rejection) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                let reason = format!("exceeds the limit of {MAX_REQUEST_BYTES} bytes");
-                Err(create_field_problem(ErrorCode::TooLarge, BODY_FIELD, reason))
-            }
-            Err(rejection) => Err(create_syntax_problem(BODY_FIELD, rejection)),
-        }
+        parse_body(&read_body(request, state, MAX_REQUEST_BYTES).await?).map(Self)
     }
+}
+
+/// Returns the body of a request whose route has a `DefaultBodyLimit` of `limit_bytes`.
+pub(crate) async fn read_body<S: Send + Sync>(
+    request: Request,
+    state: &S,
+    limit_bytes: usize,
+) -> Result<Bytes> {
+    Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => {
+            let reason = format!("exceeds the limit of {limit_bytes} bytes");
+            create_field_problem(ErrorCode::TooLarge, BODY_FIELD, reason)
+        }
+        _ => create_syntax_problem(BODY_FIELD, rejection),
+    })
 }
 
 fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

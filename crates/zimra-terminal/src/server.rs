@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderValue, header};
+use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Router, middleware};
@@ -127,7 +127,7 @@ fn build_cors_layer() -> CorsLayer {
         }))
         .allow_methods(AllowMethods::mirror_request())
         .allow_headers(AllowHeaders::mirror_request())
-        .expose_headers([header::RETRY_AFTER, routes::SINCE_CURSOR_HEADER])
+        .expose_headers([header::RETRY_AFTER, header::CONTENT_RANGE, routes::SINCE_CURSOR_HEADER])
         .vary([header::ORIGIN])
         .max_age(PREFLIGHT_LIFETIME)
 }
@@ -165,12 +165,18 @@ fn excludes_identity(coding: &str) -> bool {
     weight == 0.0 && ["identity", "*"].iter().any(|it| name.eq_ignore_ascii_case(it))
 }
 
+/// Users' files are compressed already, and their ranges count uncompressed bytes.
+fn is_no_file(_: StatusCode, _: Version, headers: &HeaderMap, _: &Extensions) -> bool {
+    !headers.contains_key(header::ACCEPT_RANGES)
+}
+
 fn add_middleware(router: Router, client: Client) -> Router {
     let monitor = Monitor::new(client.clone());
     let set_default_header =
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     // The default predicate excludes event streams, which compress themselves.
-    let is_compressible = DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into()));
+    let is_compressible =
+        DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into())).and(is_no_file);
     // Outermost first. Each call of `Router::layer` would box and clone the route once more.
     let layers = (
         middleware::from_fn_with_state(monitor.clone(), monitoring::record_request),

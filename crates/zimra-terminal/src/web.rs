@@ -11,7 +11,7 @@ use serde_json::json;
 
 /// Nothing comes from another host, and no script can turn a string into markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
+    img-src 'self' blob:; media-src blob:; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types service-worker";
 
 /// Expands to the URL path and content of each listed file of the calling crate's `web/`.

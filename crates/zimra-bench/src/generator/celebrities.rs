@@ -78,7 +78,9 @@ async fn publish_post(author: Device, post: TimedPost) {
     text.truncate(MAX_TEXT_BYTES);
     let mut label = Label { kind: SampleKind::Post, ..post.label };
     clock::sleep_until(label.scheduled_at).await;
-    let request = author.create_request(PostRequest::CreatePost { text, reply_to: None }.into());
+    let request = author.create_request(
+        PostRequest::CreatePost { text, reply_to: None, attachments: Vec::new() }.into(),
+    );
     while let Err(error) = author.execute_request(Some(label), request.clone()).await
         && error.code.is_retryable()
         && !post.has_timed_out()

@@ -36,7 +36,7 @@ impl WriteSteps {
 impl Device {
     pub(super) fn create_post(&self, reply_to: Option<PostId>, random: &mut SmallRng) -> Operation {
         let text = generate_text(self.get_generator().population.parameters.post_bytes, random);
-        Operation::Post(PostRequest::CreatePost { text, reply_to })
+        Operation::Post(PostRequest::CreatePost { text, reply_to, attachments: Vec::new() })
     }
 
     /// Returns `None` if a step failed or would start after the load has ended.

@@ -84,7 +84,10 @@ fn read_cells(cluster: &Cluster) -> BTreeMap<CellId, CellState> {
             address: WorkerAddress { satellite, worker: 0 },
             cluster: cluster.config.clone(),
             schedule: cluster.schedule.clone(),
-            shared: SharedState::new(load_cipher(cluster).unwrap(), Arc::<MemoryStore>::default()),
+            shared: SharedState::in_memory(
+                load_cipher(cluster).unwrap(),
+                Arc::<MemoryStore>::default(),
+            ),
             seed: [0; 32],
             replication: Default::default(),
             work_scale: 1,

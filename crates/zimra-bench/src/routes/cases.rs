@@ -101,7 +101,8 @@ async fn measure_posts(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> 
     timer.measure_read(user, ListReplies { post_id, page }, limit).await?;
     timer.measure_read(user, ListPosts { account_id: None, page }, limit).await?;
     let create_text = || generate_text(fixture.size.text_bytes);
-    let create_post = async || Ok(CreatePost { text: create_text(), reply_to: None });
+    let create_post =
+        async || Ok(CreatePost { text: create_text(), reply_to: None, attachments: Vec::new() });
     timer.measure_write(user, create_post).await?;
     let delete_post = async || {
         Ok(DeletePost { post_id: user.create_post(create_text(), None, None).await?.value.post_id })

@@ -99,6 +99,7 @@ impl From<&Operation> for HttpRequest {
             Operation::Account(request) => request.into(),
             Operation::Post(request) => request.into(),
             Operation::Conversation(request) => request.into(),
+            Operation::Media(_) => unreachable!("scenarios measure files, and no case has one"),
         }
     }
 }
@@ -135,7 +136,7 @@ impl From<&PostRequest> for HttpRequest {
         let select_method = |is_set| if is_set { "PUT" } else { "DELETE" };
         match request {
             GetFeed { position, limit } => Self::from_position("/feed", *position, *limit),
-            CreatePost { text, reply_to } => Self::new("POST", "/posts", &[])
+            CreatePost { text, reply_to, .. } => Self::new("POST", "/posts", &[])
                 .with_body(json!({"text": text, "reply_to": reply_to.map(|id| id.to_string())})),
             GetPost { post_id } => Self::new("GET", "/posts/*", &[post_id]),
             DeletePost { post_id } => Self::new("DELETE", "/posts/*", &[post_id]),

@@ -32,6 +32,8 @@ const LAST_HEDGE_DELAY: Duration = Duration::from_millis(1200);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A part of a file normally waits up to a second for a slow link, which a hedge would load twice.
+const PART_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// The interval at which a late request that could not be hedged is examined again.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A retry with less time left would risk turning a refusal into an unknown outcome.
@@ -61,6 +63,7 @@ pub(super) struct PendingRequest<R> {
     reply: R,
     is_write: bool,
     hashes_password: bool,
+    transfers_part: bool,
     /// Whether the stalled satellite has had the time to answer a probe.
     is_probed: bool,
     is_behind_partial_reply: bool,
@@ -91,6 +94,7 @@ impl<R: ReplySender> PendingRequest<R> {
         Self {
             is_write: operation.is_write(),
             hashes_password: operation.hashes_password(),
+            transfers_part: operation.transfers_part(),
             is_probed: false,
             is_behind_partial_reply: false,
             frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
@@ -201,7 +205,8 @@ impl<R: ReplySender> PendingRequest<R> {
     /// Returns the frame id and session of a read that counts toward the read window.
     fn identify_counted_read(&self) -> Option<(u64, SessionId)> {
         let ClientFrame::Request { id, request, .. } = &self.frame else { return None };
-        let has_small_reply = matches!(request.operation, Operation::Account(_));
+        let has_small_reply =
+            matches!(request.operation, Operation::Account(_) | Operation::Media(_));
         (!self.is_write && !has_small_reply).then_some((*id, request.token?.session_id))
     }
 
@@ -220,6 +225,7 @@ impl<R: ReplySender> PendingRequest<R> {
         let active_count = self.list_active_satellites().count().max(1) as u32;
         match active_count {
             _ if self.hashes_password => PASSWORD_HEDGE_DELAY * active_count,
+            _ if self.transfers_part => PART_HEDGE_DELAY * active_count,
             2 => SECOND_HEDGE_DELAY,
             _ => HEDGE_DELAY * active_count,
         }

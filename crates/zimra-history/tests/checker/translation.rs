@@ -46,6 +46,7 @@ fn feed_page_yields_the_key_author_and_text_of_each_post() {
     let (account_id, post_id) = (cipher.encrypt_account(BOB), cipher.encrypt_post(key));
     let author = AccountSummary { account_id, handle: "bob".into(), display_name: "Bob".into() };
     let post = Post {
+        attachments: Vec::new(),
         post_id,
         author,
         text: "hello".into(),

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::Media;
 use super::content::declare_writes;
 use crate::{AccountId, SessionId, Timestamp, Token};
 
@@ -105,4 +106,6 @@ pub struct Profile {
     pub following: bool,
     /// Whether the caller blocks the account.
     pub blocked: bool,
+    /// The account's image.
+    pub avatar: Option<Media>,
 }

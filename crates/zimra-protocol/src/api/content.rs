@@ -45,6 +45,7 @@ impl Serialize for Content<'_> {
             Operation::Account(request) => request.serialize_content(serializer),
             Operation::Post(request) => request.serialize_content(serializer),
             Operation::Conversation(request) => request.serialize_content(serializer),
+            Operation::Media(request) => request.serialize_content(serializer),
         }
     }
 }

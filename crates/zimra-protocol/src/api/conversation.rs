@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
-use super::{AccountSummary, SyncPosition};
+use super::{AccountSummary, Attachment, SyncPosition};
 use crate::hash::AddedField;
-use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, Timestamp, codec};
+use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, MediaId, Timestamp, codec};
 
 /// A request about conversations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,7 @@ declare_writes! {
             conversation_id,
             text,
             AddedField("reply_to_sequence", options.as_ref().and_then(|it| it.reply_to_sequence)),
+            AddedField("attachments", options.as_ref().map(|it| &it.attachments).filter(|it| !it.is_empty())),
         ),
         CreateConversation { member_ids, title } => ([2_u8, 2], member_ids, title),
         SetTitle { conversation_id, title } => ([2_u8, 5], conversation_id, title),
@@ -62,6 +63,8 @@ pub struct SendOptions {
     /// The last record that the sender has read. The send then raises the read position only that
     /// far, and otherwise to the new message. A repeat may have another value.
     pub read_sequence: Option<u64>,
+    /// Files that the sender has uploaded for messages. With any, the text may be empty.
+    pub attachments: Vec<Attachment<MediaId>>,
 }
 
 impl SendOptions {
@@ -157,6 +160,8 @@ pub struct Message {
 /// The optional parts of a message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MessageDetails {
+    /// The files of the message.
+    pub attachments: Vec<Attachment>,
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
 }

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
-    FeedPage, Message, Page, Post, PostRequest, Profile, Receipt, SessionInfo, SyncPage,
+    FeedPage, FileBytes, Media, MediaRequest, Message, Page, Post, PostRequest, Profile, Receipt,
+    SessionInfo, SyncPage, Upload,
 };
 use crate::codec::Encoded;
 use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
@@ -93,6 +94,8 @@ pub enum Operation {
     Post(PostRequest),
     /// Conversations and messages.
     Conversation(ConversationRequest),
+    /// Files and avatars.
+    Media(MediaRequest),
 }
 
 impl Operation {
@@ -102,6 +105,7 @@ impl Operation {
             Self::Account(request) => request.is_write(),
             Self::Post(request) => request.is_write(),
             Self::Conversation(request) => request.is_write(),
+            Self::Media(request) => request.is_write(),
         }
     }
 
@@ -116,6 +120,11 @@ impl Operation {
             _ if self.is_write() => WorkClass::Write,
             _ => WorkClass::Fill,
         }
+    }
+
+    /// Returns whether the request or its reply has a part of a file, which a slow link may carry for long.
+    pub fn transfers_part(&self) -> bool {
+        matches!(self, Self::Media(MediaRequest::WritePart { .. } | MediaRequest::ReadMedia { .. }))
     }
 
     /// Returns whether the operation computes a password hash, which may take seconds under load.
@@ -148,6 +157,12 @@ impl From<ConversationRequest> for Operation {
     }
 }
 
+impl From<MediaRequest> for Operation {
+    fn from(request: MediaRequest) -> Self {
+        Self::Media(request)
+    }
+}
+
 /// The result of an operation. Each request variant names the variant that answers it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the requests describe the variants")]
@@ -168,4 +183,6 @@ pub enum Response {
         items: Vec<Message>,
         has_more: bool,
     },
+    Upload(Upload),
+    MediaPart(Media, FileBytes),
 }

@@ -7,6 +7,7 @@ mod account;
 mod content;
 mod conversation;
 mod frame;
+mod media;
 mod post;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,9 @@ pub use conversation::{
     MessageContent, MessageDetails, MessageRange, Role, SendOptions,
 };
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
+pub use media::{
+    Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
+};
 pub use post::{FeedPage, Post, PostRequest};
 
 use crate::{CellId, Cursor, LeaseNumber, SatelliteId};

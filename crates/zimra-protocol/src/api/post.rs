@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
-use super::{AccountSummary, PageQuery, SyncPosition};
+use super::{AccountSummary, Attachment, PageQuery, SyncPosition};
 use crate::codec::{DecodeError, Encoded};
-use crate::{AccountId, Cursor, PostId, Timestamp};
+use crate::hash::AddedField;
+use crate::{AccountId, Cursor, MediaId, PostId, Timestamp};
 
 /// A request about posts or the social graph.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,8 +14,8 @@ use crate::{AccountId, Cursor, PostId, Timestamp};
 pub enum PostRequest {
     /// Returns a page of the caller's `Feed`.
     GetFeed { position: SyncPosition, limit: u32 },
-    /// Publishes a post. Returns the `Post`.
-    CreatePost { text: String, reply_to: Option<PostId> },
+    /// Publishes a post, whose `text` may be empty if it has `attachments`. Returns the `Post`.
+    CreatePost { text: String, reply_to: Option<PostId>, attachments: Vec<Attachment<MediaId>> },
     /// Returns a `Post`.
     GetPost { post_id: PostId },
     /// Deletes one of the caller's posts. Returns `Done`.
@@ -36,7 +37,12 @@ pub enum PostRequest {
 declare_writes! {
     PostRequest {
         reads: GetFeed, GetPost, ListReplies, ListPosts, ListFollowing, ListBlocks;
-        CreatePost { text, reply_to } => ([1_u8, 1], text, reply_to),
+        CreatePost { text, reply_to, attachments } => (
+            [1_u8, 1],
+            text,
+            reply_to,
+            AddedField("attachments", Some(attachments).filter(|it| !it.is_empty())),
+        ),
         DeletePost { post_id } => ([1_u8, 3], post_id),
         SetFollowing { account_id, is_following } => ([1_u8, 6], account_id, is_following),
         SetBlocked { account_id, is_blocked } => ([1_u8, 8], account_id, is_blocked),
@@ -56,6 +62,8 @@ pub struct Post {
     pub reply_to: Option<PostId>,
     /// The time at which the author's cell accepted the post.
     pub created_at: Timestamp,
+    /// The files of the post.
+    pub attachments: Vec<Attachment>,
 }
 
 /// One page of a feed. Satellites send its posts encoded.

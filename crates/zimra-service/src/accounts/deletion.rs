@@ -61,6 +61,9 @@ impl<'a> WriteOperation<'a> for AccountDeletion<'a> {
         service
             .propose_write(&id, DeleteAccount { index: account.index, session_number, check })
             .await?;
+        if let Some(state) = service.host.peek_cell(account.cell) {
+            crate::media::start_expiry(service, &state);
+        }
         commit_hidden_names(service, account).await.map(|()| Response::Done)
     }
 }

@@ -69,6 +69,7 @@ pub(super) fn get_versioned_profile(
         post_count: counts.post_count,
         following: false,
         blocked: false,
+        avatar: state.media.find_avatar(index).map(|key| service.shared.cipher.encrypt_media(key)),
     });
     Ok(Box::new((profile, AccountVersion::from_state(&state, index, reader_cell))))
 }

@@ -24,7 +24,7 @@ use zimra_social::streams::{
 };
 
 use super::calls::{BACKGROUND_OPTIONS, WriteBatch, call_holder};
-use super::candidates::{count_hosts, list_wider_satellites};
+use super::candidates::{is_quorum, list_wider_satellites};
 use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
 use super::reader::estimate_reply_time;
@@ -345,6 +345,7 @@ async fn plan_due_batch(
     let is_due = plan.is_full
         || plan.size_bytes >= due_bytes
         || !plan.manifest.erasures.is_empty()
+        || plan.manifest.ranges.iter().any(|range| range.stream.is_media())
         || follows_recovery;
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
 }
@@ -369,13 +370,8 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
     let mut candidate_call =
         pin!(maybe_done(OptionFuture::from(placement.candidate.map(&write_batch))));
     candidate_call.as_mut().now_or_never();
-    // While one of three hosts is down, two holders may share another.
-    let required_host_count = match service.cluster.hosts.len() {
-        ..3 => 1,
-        _ => count_hosts(service, &placement.holders).min(2),
-    };
     let mut copies = Vec::new();
-    while copies.len() < 2 || count_hosts(service, &copies) < required_host_count {
+    while !is_quorum(service, placement, &copies) {
         copies.push(acknowledgements.next().await.ok_or(ErrorCode::Unavailable)?);
     }
     let reply_times = placement.list_members().map(|member| {

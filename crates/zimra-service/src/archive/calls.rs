@@ -12,6 +12,7 @@ use zimra_social::{TypedRequest, define_requests};
 use super::early_erasures::merge_first_erasures;
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
+use super::media::copy_batch_files;
 use super::placement::Placement;
 use super::prefetch::{self, PushRecords, PushedRecords};
 use super::{PartitionId, abandoned_chunks, reconciliation, repair};
@@ -228,24 +229,36 @@ pub(crate) async fn handle_worker_call(
     if let Some(placement) = assignment {
         reconciliation::register_copy(service, partition, placement);
     }
+    if let WorkerCall::WriteBatch(WriteBatch { placement, batch, .. }) = call {
+        Box::pin(copy_batch_files(service, partition, *placement, batch)).await?;
+    }
     let owned_call = call.clone();
     let job = run_holder_job(service, Some(partition), move |holder| {
         assignment.map_or(Ok(()), |placement| holder.store_placement(partition, placement))?;
         execute_call(holder, owned_call)
     });
-    let reply = job.await?.map_err(|error| {
-        match error {
-            HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
-                tracing::warn!(%error, "an archive call failed");
-            }
-            _ => repair::start_repair(service, partition, placement),
-        }
-        Error::new(ErrorCode::Unavailable, error.to_string())
-    })?;
+    let reply =
+        job.await?.map_err(|it| convert_holder_error(service, partition, placement, &it))?;
     if let WorkerCall::AuditPartition(audit) = call {
         abandoned_chunks::start_due_sweep(service, audit);
     }
     Ok(reply)
+}
+
+/// Returns the reply to a call that has failed with `error`, and starts a repair if that can help.
+pub(super) fn convert_holder_error(
+    service: &Service,
+    partition: PartitionId,
+    placement: Option<Placement>,
+    error: &HolderError,
+) -> Error {
+    match error {
+        HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
+            tracing::warn!(%error, "an archive call failed");
+        }
+        _ => repair::start_repair(service, partition, placement),
+    }
+    Error::new(ErrorCode::Unavailable, error.to_string())
 }
 
 async fn list_partitions(
@@ -256,6 +269,9 @@ async fn list_partitions(
     reconciliation::add_peers(service, [caller]);
     let mut page = result.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
     page.copies.retain(|copy| copy.get_placement(service).holders.contains(&caller));
+    if first.is_none() {
+        page.pending_files = service.shared.archive.media.list_pending_files(caller);
+    }
     Ok(page)
 }
 

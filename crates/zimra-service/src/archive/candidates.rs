@@ -10,6 +10,7 @@ use zimra_social::streams::Membership;
 
 use super::PartitionId;
 use super::calls::{CopyState, probe_copy};
+use super::placement::Placement;
 use crate::Service;
 
 /// A later satellite of a shard's ranking takes a copy only if none of this many answers.
@@ -48,7 +49,7 @@ fn count_distinct<T: PartialEq>(
     (0..satellites.len()).filter(is_first).count()
 }
 
-pub(super) fn count_hosts(service: &Service, satellites: &[SatelliteId]) -> usize {
+fn count_hosts(service: &Service, satellites: &[SatelliteId]) -> usize {
     count_distinct(satellites, |satellite| service.schedule.get_host(satellite))
 }
 
@@ -162,4 +163,15 @@ pub(super) async fn probe_other_copies(
     let mut replies: Vec<_> = probes.buffer_unordered(PREFERRED_CANDIDATE_COUNT).collect().await;
     replies.sort_by_cached_key(|(satellite, _)| ranking.iter().position(|it| it == satellite));
     replies
+}
+
+/// Returns whether `copies` has two holders of `placement`, on two hosts in a cluster of three or more.
+pub(super) fn is_quorum(service: &Service, placement: Placement, copies: &[SatelliteId]) -> bool {
+    // While one of three hosts is down, two holders may share another.
+    let required_host_count = match service.cluster.hosts.len() {
+        ..3 => 1,
+        _ => count_hosts(service, &placement.holders).min(2),
+    };
+    let holders = Vec::from_iter(placement.holders.into_iter().filter(|it| copies.contains(it)));
+    holders.len() >= 2 && count_hosts(service, &holders) >= required_host_count
 }

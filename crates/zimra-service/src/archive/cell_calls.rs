@@ -1,9 +1,10 @@
 //! The archive's calls to the holder of a cell.
 
-use zimra_protocol::{CellId, Error};
+use zimra_protocol::{CellId, Error, MediaName};
 use zimra_social::define_requests;
 use zimra_social::streams::{RecordId, RecordProbe, ReplaceHolder};
 
+use super::media::{FindDeletedMedia, find_deleted_media};
 use super::obsolete_copies::{CheckCopy, CopyUse, check_copy};
 use super::reader::ArchiveRead;
 use crate::Service;
@@ -14,6 +15,7 @@ define_requests! {
         RecordProbe -> (),
         ReplaceHolder -> (),
         CheckCopy -> CopyUse,
+        FindDeletedMedia -> Vec<MediaName>,
     }
 }
 
@@ -31,6 +33,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReplaceHolder(command) => {
             service.propose_command(cell, command.clone()).await.map(CellReply::ReplaceHolder)
+        }
+        CellCall::FindDeletedMedia(call) => {
+            find_deleted_media(service, cell, call).map(CellReply::FindDeletedMedia)
         }
         CellCall::CheckCopy(call) => {
             Box::pin(check_copy(service, call)).await.map(CellReply::CheckCopy)

@@ -10,12 +10,13 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{KeyValueStore, StoreError, WriteKind, codec};
+use zimra_protocol::{KeyValueStore, MediaStore, StoreError, WriteKind, codec};
 use zimra_social::streams::{Manifest, Record};
 
 use super::PartitionId;
 use super::calls::EraseRecords;
 use super::layout::{decode_value, encode_entry, verify_value};
+use super::media::{MediaHolder, PendingFile};
 use super::obsolete_copies::CopyRegistry;
 use super::placement::Placement;
 use super::reconciliation::Confirmation;
@@ -51,6 +52,8 @@ pub struct VersionPage {
     pub(super) copies: Vec<ListedCopy>,
     /// The first partition of the next page.
     pub(super) next: Option<PartitionId>,
+    /// In the first page of a reply to a peer, the files that no batch has yet.
+    pub(super) pending_files: Vec<PendingFile>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,15 +79,17 @@ pub(crate) struct Holder {
     unlocked_store: Arc<dyn KeyValueStore>,
     pub(super) confirmation: Confirmation,
     pub(super) copies: CopyRegistry,
+    pub(super) media: MediaHolder,
 }
 
 impl Holder {
-    pub(crate) fn new(store: Arc<dyn KeyValueStore>) -> Self {
+    pub(crate) fn new(store: Arc<dyn KeyValueStore>, media: Arc<dyn MediaStore>) -> Self {
         Self {
             store: RwLock::new(store.clone()),
             unlocked_store: store,
             confirmation: Confirmation::default(),
             copies: CopyRegistry::default(),
+            media: MediaHolder::new(media),
         }
     }
 
@@ -121,6 +126,11 @@ impl Holder {
             copy.placement = stored.find_placement()?;
         }
         Ok(page)
+    }
+
+    /// Runs `read` while no job writes the store.
+    pub(super) fn read_store<T>(&self, read: impl FnOnce(&dyn KeyValueStore) -> T) -> T {
+        read(&**self.store.read().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Runs `read` if `partition` has at least `required_version`.
@@ -175,12 +185,14 @@ impl Holder {
         partition: PartitionId,
         batch: &Batch,
     ) -> Result<(), HolderError> {
-        self.write_partition(partition, |stored| stored.write_batch(batch))
+        self.write_partition(partition, |stored| stored.write_batch(batch))?;
+        self.finish_media_batch(partition, batch)
     }
 
     /// Syncs the tombstones of `call`, and leaves the partition's version as it is.
     pub(super) fn erase_records(&self, call: &EraseRecords) -> Result<(), HolderError> {
-        self.write_partition(call.partition, |stored| stored.erase_records(call))
+        self.write_partition(call.partition, |stored| stored.erase_records(call))?;
+        self.remove_erased_files(call.partition, &call.ids)
     }
 
     /// Like [`Self::write_batch`] for a batch from another holder. If the batch is on another branch,
@@ -194,7 +206,11 @@ impl Holder {
         let stored = StoredPartition { store: &**store, partition };
         let fork = match stored.write_batch(batch) {
             Err(HolderError::Diverged { fork }) => fork,
-            result => return result.map(ControlFlow::Continue),
+            result => {
+                drop(store);
+                result?;
+                return self.finish_media_batch(partition, batch).map(ControlFlow::Continue);
+            }
         };
         let (stored_version, manifest) = (stored.get_version()?, &batch.manifest);
         if stored_version < manifest.version {
@@ -316,6 +332,7 @@ impl StoredPartition<'_> {
         }
         entries.extend(self.build_chunk_entries(batch));
         entries.extend(self.build_index_entries(batch));
+        entries.extend(self.build_file_entries(batch)?);
         if has_lost_batches {
             // A new chunk replaces the empty one with its key.
             let mut unique_entries = BTreeMap::new();

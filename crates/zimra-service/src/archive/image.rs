@@ -68,7 +68,7 @@ impl PartitionImage {
     /// Returns what the store of each holder has of the partition, in order of key.
     pub fn encode_entries(self) -> Vec<(Vec<u8>, Vec<u8>)> {
         let store = Arc::<MemoryStore>::default();
-        let holder = Holder::new(store.clone());
+        let holder = Holder::new(store.clone(), store.clone());
         for batch in self.batches {
             holder.write_batch(self.id, &batch).expect("each batch follows the previous one");
         }

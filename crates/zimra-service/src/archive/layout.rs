@@ -10,13 +10,14 @@
 //! | `d` | | nothing; it exists while the copy is being dropped |
 //! | `m` | version | the batch's manifest |
 //! | `e` | | the records that were erased ahead of their batch, each with a version |
+//! | `f` | owner, purpose, sequence number | a complete file that the holder must have |
 //! | `r` | stream, first sequence number | a chunk of consecutive records |
 //! | `t` | key period, version | the [`KeyHash`] and sequence number of the batch's timely keys |
 //! | `k` | [`KeyHash`] of any other key | the record's sequence number |
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zimra_protocol::{CellId, codec};
+use zimra_protocol::{CellId, MediaName, codec};
 use zimra_social::streams::{RecordId, StreamId};
 
 use super::PartitionId;
@@ -57,8 +58,8 @@ impl PartitionId {
     }
 
     /// Returns the ranges of all keys except those of the version and the drop, in ascending order.
-    pub(super) fn list_content_ranges(self) -> [[Vec<u8>; 2]; 6] {
-        b"ehkmrt".map(|kind| self.build_range(kind))
+    pub(super) fn list_content_ranges(self) -> [[Vec<u8>; 2]; 7] {
+        b"efhkmrt".map(|kind| self.build_range(kind))
     }
 
     fn build_range(self, kind: u8) -> [Vec<u8>; 2] {
@@ -67,6 +68,18 @@ impl PartitionId {
 
     pub(super) fn build_manifest_key(self, version: u64) -> Vec<u8> {
         self.build_key(b'm', &[&version.to_be_bytes()])
+    }
+
+    /// Returns the first and the last possible key of the partition's files.
+    pub(super) fn build_file_range(self) -> [Vec<u8>; 2] {
+        self.build_range(b'f')
+    }
+
+    pub(super) fn build_file_key(
+        self,
+        MediaName { owner, purpose, sequence }: MediaName,
+    ) -> Vec<u8> {
+        self.build_key(b'f', &[&owner.to_be_bytes(), &[purpose as u8], &sequence.to_be_bytes()])
     }
 
     pub(super) fn build_erasure_key(self) -> Vec<u8> {
@@ -142,6 +155,7 @@ mod tests {
             .add_type::<Chunk>("chunk")
             .add_type::<Vec<(KeyHash, u64)>>("timely_keys")
             .add_type::<Placement>("placement")
+            .add_type::<super::super::media::StoredFile>("file")
             .assert_file("golden/archive.txt");
     }
 

@@ -1,13 +1,19 @@
 //! [`MemoryStore`]: an archive store for tests and simulation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Included;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
-use zimra_protocol::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
+use zimra_protocol::api::MediaPurpose;
+use zimra_protocol::{
+    CellId, EntryVisitor, KeyValueStore, MediaDirectory, MediaName, MediaStage, MediaStore,
+    StoreError, WriteKind,
+};
 
-/// A [`KeyValueStore`] in memory.
+/// A [`KeyValueStore`] and [`MediaStore`] in memory. Files are entries of the kinds `F` and `P`, so
+/// whatever copies, rolls back or damages the entries does the same to them.
 #[derive(Debug, Default)]
 pub struct MemoryStore {
     entries: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
@@ -90,5 +96,85 @@ impl KeyValueStore for MemoryStore {
             self.lock_entries().clear();
         }
         Ok(())
+    }
+}
+
+fn build_file_key((cell, number): MediaDirectory, name: MediaName, stage: MediaStage) -> Vec<u8> {
+    let mut key = super::PartitionId { cell, number }.build_file_key(name);
+    key[1] = if stage == MediaStage::Complete { b'F' } else { b'P' };
+    key
+}
+
+fn parse_file_key(key: &[u8]) -> Option<(MediaDirectory, MediaName)> {
+    let read_number = |offset| Some(u32::from_be_bytes(*key.get(offset..)?.first_chunk()?));
+    let purpose = *MediaPurpose::ALL.get(usize::from(*key.get(14)?))?;
+    let name = MediaName { owner: read_number(10)?, purpose, sequence: read_number(15)? };
+    Some(((CellId(read_number(2)?), read_number(6)?), name))
+}
+
+impl MemoryStore {
+    fn list_all_files(&self) -> BTreeSet<(MediaDirectory, MediaName)> {
+        let entries = self.lock_entries();
+        entries.range(vec![1, b'F']..vec![1, b'Q']).filter_map(|it| parse_file_key(it.0)).collect()
+    }
+}
+
+impl MediaStore for MemoryStore {
+    fn read_file(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+        range: Range<usize>,
+    ) -> Result<Vec<u8>, StoreError> {
+        let entries = self.lock_entries();
+        let bytes = entries.get(&build_file_key(directory, name, stage));
+        let range = bytes.and_then(|bytes| bytes.get(range.start..range.end.min(bytes.len())));
+        Ok(range.unwrap_or_default().to_vec())
+    }
+
+    fn write_part(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        offset: usize,
+        part: &[u8],
+    ) -> Result<(), StoreError> {
+        let key = build_file_key(directory, name, MediaStage::Partial);
+        let mut bytes = self.lock_entries().get(&key).cloned().unwrap_or_default();
+        bytes.resize(bytes.len().max(offset + part.len()), 0);
+        bytes[offset..][..part.len()].copy_from_slice(part);
+        self.write_batch(vec![(key, bytes)], WriteKind::Update)
+    }
+
+    fn write_file(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        bytes: &[u8],
+    ) -> Result<(), StoreError> {
+        let key = build_file_key(directory, name, MediaStage::Complete);
+        self.write_batch(vec![(key, bytes.to_vec())], WriteKind::Update)?;
+        self.remove_file(directory, name, MediaStage::Partial)
+    }
+
+    fn remove_file(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+    ) -> Result<(), StoreError> {
+        self.lock_entries().remove(&build_file_key(directory, name, stage));
+        Ok(())
+    }
+
+    fn list_directories(&self) -> Result<Vec<MediaDirectory>, StoreError> {
+        let directories = BTreeSet::from_iter(self.list_all_files().into_iter().map(|it| it.0));
+        Ok(Vec::from_iter(directories))
+    }
+
+    fn list_files(&self, directory: MediaDirectory) -> Result<Vec<MediaName>, StoreError> {
+        let files = self.list_all_files().into_iter();
+        Ok(files.filter(|file| file.0 == directory).map(|file| file.1).collect())
     }
 }

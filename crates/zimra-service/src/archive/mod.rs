@@ -10,7 +10,7 @@
 //! rolled back or was wiped, refuses to answer and repairs itself.
 //!
 //! If a holder stays down, `healing` replaces it, and the former holder later drops its copy
-//! (`obsolete_copies`).
+//! (`obsolete_copies`). The same holders store the bytes of users' files (`media`).
 
 mod abandoned_chunks;
 mod archiver;
@@ -29,6 +29,7 @@ mod key_index;
 mod layout;
 mod lost_erasures;
 mod lost_records;
+mod media;
 mod memory_store;
 mod monitor;
 mod obsolete_copies;
@@ -52,6 +53,10 @@ pub(crate) use holder::Holder;
 pub use image::PartitionImage;
 pub(crate) use lost_erasures::probe_unknown_partitions;
 pub(crate) use lost_records::replace_lost_records;
+pub(crate) use media::{
+    FileLocation, OpenUpload, WorkerCall as MediaCall, WorkerReply as MediaReply,
+    handle_worker_call as handle_media_call,
+};
 pub use memory_store::MemoryStore;
 pub use monitor::is_archive_monitor;
 pub(crate) use monitor::start_monitor;
@@ -75,11 +80,13 @@ pub(crate) struct WorkerState {
     swept_partitions: RefCell<BTreeSet<PartitionId>>,
     push_waiters: RefCell<prefetch::Waiters>,
     silent_holders: RefCell<reader::SilentHolders>,
+    running_copies: media::RunningCopies,
     batch_count: Cell<u64>,
     record_count: Cell<u64>,
     query_count: Cell<u64>,
     pushed_read_count: Cell<u64>,
     repaired_batch_count: Cell<u64>,
+    repaired_file_count: Cell<u64>,
     dropped_copy_count: Cell<u64>,
 }
 
@@ -91,6 +98,7 @@ pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
         ("archive_queries_total", state.query_count.get()),
         ("archive_pushed_reads_total", state.pushed_read_count.get()),
         ("archive_repaired_batches_total", state.repaired_batch_count.get()),
+        ("archive_repaired_files_total", state.repaired_file_count.get()),
         ("archive_dropped_copies_total", state.dropped_copy_count.get()),
         ("archive_under_replicated_partitions", archiver::count_under_replicated(service)),
         ("archive_stalled_partitions", archiver::count_stalled(service)),

@@ -36,6 +36,7 @@ pub(crate) fn start_monitor(service: &Service) {
             drop_obsolete_copies(&service).await;
         }
     });
+    service.spawn_task(async |service| super::media::run_checks(&service).await);
 }
 
 /// A peer that has lost its disk knows only the first holders of its shards.

@@ -105,7 +105,7 @@ pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<Co
         let (streams, placement) = (&state.streams, id.get_placement(service, &state));
         let partition = streams.get_partition(id.number).cloned().unwrap_or_default();
         let has_batches = partition.get_last_version() > 0;
-        if has_batches && placement.has_member(satellite) {
+        if streams.has_archived_data(id.number) && placement.has_member(satellite) {
             return Ok(CopyUse::Member);
         }
         // The cell has been rolled back and awaits its recovery, or has yet to ask for lost erasures.
@@ -189,6 +189,10 @@ pub(super) async fn finish_drop(
     partition: PartitionId,
     kind: WriteKind,
 ) -> Option<()> {
+    run_holder_job(service, Some(partition), move |holder| holder.drop_files(partition))
+        .await
+        .ok()?
+        .ok()?;
     let mut cursor = Some(Vec::new());
     while let Some(first_key) = cursor {
         let _permit = service.host.admit_work(WorkClass::Prefetch, partition.cell).await.ok()?;

@@ -94,10 +94,11 @@ impl PartitionId {
 }
 
 impl Service {
-    /// Returns the holders of each partition of `cell` that has a batch, according to the local replica.
+    /// Returns the holders of each partition of `cell` that has a batch or file, according to the local replica.
     pub fn list_archive_holders(&self, cell: CellId) -> Vec<ArchiveHolders> {
         let Some(state) = self.host.peek_cell(cell) else { return Vec::new() };
-        let partitions = state.streams.list_partitions().filter(|it| it.1.get_last_version() > 0);
+        let partitions =
+            state.streams.list_partitions().filter(|it| state.streams.has_archived_data(it.0));
         Vec::from_iter(partitions.map(|(number, partition)| {
             let id = PartitionId { cell, number };
             let shard = id.select_shard(self.cluster.archive_shard_count);

@@ -196,8 +196,9 @@ pub(super) fn estimate_reply_time(
 }
 
 /// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,
-/// and one more after each refusal, or after a late reply if the worker may hedge.
-async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
+/// and one more after each refusal, or after a late reply if the worker may hedge. It fails with
+/// `NotFound` if every holder does.
+pub(super) async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     service: &Service,
     partition: PartitionId,
     placement: Placement,
@@ -240,11 +241,17 @@ async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     let call_count = if reply_count > 1 { holders.len() } else { 1 };
     let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(call_count).collect();
     service.archive.query_count.update(|count| count + 1);
-    let mut replies = Vec::new();
+    let (mut replies, mut absence_count) = (Vec::new(), 0);
     while replies.len() < reply_count {
         match select(open_calls.next(), service.sleep_for(hedge_delay)).await {
             Either::Left((Some(Ok(reply)), _)) => replies.push(reply),
-            Either::Left((Some(Err(_)), _)) => open_calls.extend(unsent_calls.next()),
+            Either::Left((Some(Err(error)), _)) => {
+                absence_count += usize::from(error.code == ErrorCode::NotFound);
+                if absence_count == holders.len() {
+                    return Err(error);
+                }
+                open_calls.extend(unsent_calls.next());
+            }
             Either::Right(_) if unsent_calls.len() > 0 && service.host.take_hedge_token() => {
                 open_calls.extend(unsent_calls.next());
             }

@@ -21,6 +21,7 @@ use zimra_protocol::{SatelliteId, WorkerAddress};
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, ListPartitions, run_holder_job};
 use super::holder::ListedCopy;
+use super::media::{check_store, copy_pending_files};
 use super::monitor::{MONITOR_WORKER, is_archive_monitor};
 use super::obsolete_copies::get_check_interval;
 use super::placement::Placement;
@@ -68,7 +69,10 @@ impl Service {
     /// Returns the satellites whose archive stores this one has caught up with since it last lost data.
     pub fn list_compared_archive_peers(&self) -> Vec<SatelliteId> {
         let holder = &self.shared.archive;
-        if !is_archive_monitor(self.address) || holder.is_store_corrupt() {
+        if !is_archive_monitor(self.address)
+            || holder.is_store_corrupt()
+            || holder.media.has_missing_files()
+        {
             return Vec::new();
         }
         let state = holder.confirmation.lock_state();
@@ -82,7 +86,8 @@ pub(super) fn count_unconfirmed_stores(service: &Service) -> u64 {
     let state = holder.confirmation.lock_state();
     let is_confirmed = state.is_store_listed
         && state.peers.iter().all(|(&peer, &is_compared)| is_compared || slots.is_retired(peer))
-        && !holder.is_store_corrupt();
+        && !holder.is_store_corrupt()
+        && !holder.media.has_missing_files();
     u64::from(!is_confirmed && is_archive_monitor(service.address))
 }
 
@@ -121,6 +126,9 @@ async fn list_store(service: &Service, generation: u64) -> Option<()> {
         first = page.next;
         if first.is_none() {
             add_peers(service, holder.copies.list_later_holders());
+            while check_store(service).await.is_none() {
+                service.sleep_for(RETRY_DELAY).await;
+            }
             holder.confirmation.lock_generation(generation)?.is_store_listed = true;
             return Some(());
         }
@@ -191,6 +199,7 @@ async fn catch_up_with_peer(service: &Service, peer: SatelliteId, timeout: Durat
         });
         let results = stream::iter(repairs).buffer_unordered(MAX_CONCURRENT_REPAIRS);
         is_current &= results.filter(|result| ready(result.is_none())).count().await == 0;
+        is_current &= copy_pending_files(service, page.pending_files).await.is_ok();
         first = page.next;
         if first.is_none() {
             return is_current.then_some(());

@@ -4,6 +4,7 @@
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,6 +14,7 @@ use zimra_protocol::{ErrorCode, SatelliteId, WorkClass, WriteKind};
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, ReadBatches, call_holder, probe_copy, run_holder_job};
 use super::holder::Batch;
+use super::media::copy_batch_files;
 use super::obsolete_copies::finish_drop;
 use super::placement::Placement;
 use super::reconciliation::register_copy;
@@ -58,7 +60,12 @@ pub(super) async fn repair_partition(
     }
     register_copy(service, partition, stored);
     let peers = Vec::from_iter(stored.list_members().filter(|&member| member != own_id));
-    let repair = Repair { service, partition, timeout: Cell::new(BACKGROUND_OPTIONS.timeout) };
+    let repair = Repair {
+        service,
+        partition,
+        placement: stored,
+        timeout: Cell::new(BACKGROUND_OPTIONS.timeout),
+    };
     let mut source = None;
     loop {
         // A repair that is shed resumes later: the reconciliation or the cell's probe repeats it.
@@ -80,6 +87,7 @@ pub(super) async fn repair_partition(
 struct Repair<'a> {
     service: &'a Service,
     partition: PartitionId,
+    placement: Placement,
     /// The timeout of a copy, which adapts to the rate of the link.
     timeout: Cell<Duration>,
 }
@@ -95,15 +103,15 @@ impl Repair<'_> {
         }));
         let (source, batches) = replies.filter_map(std::future::ready).next().await?;
         let batch_count = batches.len() as u64;
-        let write_batches = run_holder_job(service, Some(partition), move |holder| {
-            for batch in &batches {
-                if holder.copy_batch(partition, batch)?.is_break() {
-                    break;
-                }
+        for batch in batches.into_iter().map(Arc::new) {
+            copy_batch_files(service, partition, self.placement, &batch).await.ok()?;
+            let write_batch = run_holder_job(service, Some(partition), move |holder| {
+                holder.copy_batch(partition, &batch)
+            });
+            if write_batch.await.ok()?.ok()?.is_break() {
+                break;
             }
-            Ok(())
-        });
-        write_batches.await.ok()?.ok()?;
+        }
         service.archive.repaired_batch_count.update(|count| count + batch_count);
         Some(source)
     }

@@ -48,6 +48,9 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     let start = (clock.get_time(), service.host.get_time().monotonic);
     service.clock.lease_starts.borrow_mut().insert(cell, start);
     raise_rules(service, cell, clock);
+    if let Some(state) = service.host.peek_cell(cell) {
+        crate::media::start_expiry(service, &state);
+    }
     if !service.clock.is_ticking.replace(true) {
         service.spawn_task(advance_lagging_clocks);
     }
@@ -81,6 +84,7 @@ async fn advance_lagging_clocks(service: Service) {
             let lag = service.get_cell_time(&state) - state.clock.get_time();
             raise_rules(&service, state.cell, state.clock);
             crate::accounts::finish_sign_ups(&service, &state);
+            crate::media::start_expiry(&service, &state);
             if lag >= MAX_LAG {
                 service.advance_clock(state.cell);
             }

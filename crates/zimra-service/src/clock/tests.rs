@@ -33,7 +33,12 @@ fn is_blocking(user: TestUser, target: TestUser) -> bool {
 }
 
 fn create_post(user: TestUser) {
-    user.execute(PostRequest::CreatePost { text: "x".repeat(8192), reply_to: None }).unwrap();
+    user.execute(PostRequest::CreatePost {
+        text: "x".repeat(8192),
+        reply_to: None,
+        attachments: Vec::new(),
+    })
+    .unwrap();
 }
 
 fn get_archived_count(user: TestUser) -> u64 {

@@ -10,8 +10,10 @@ use zimra_social::messaging::{
 };
 use zimra_social::streams::{ResultKind, StreamKey};
 
+use super::message_parts::list_attachments;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
+use crate::media::delete_attachments;
 use crate::outbox::admit_deletion;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
@@ -84,7 +86,8 @@ pub(super) async fn erase_message(
     if record.sender != caller {
         return refuse_deletion("only its sender can delete a message");
     }
-    match decode_content(&record)?.0 {
+    let (content, parts) = decode_content(&record)?;
+    match content {
         Content::Deleted => {
             check_earlier_refusal(service, id).await?;
             service
@@ -96,7 +99,16 @@ pub(super) async fn erase_message(
             let now = service.host.get_time().wall;
             let command = EraseMessage { conversation, sequence, now };
             service.check_target_capacity(id)?;
-            service.propose_with_query(cell, completed_query?.or(query), command).await?;
+            let erasure = service.propose_with_query(cell, completed_query?.or(query), command);
+            let attachments = list_attachments(parts);
+            if attachments.is_empty() {
+                erasure.await?;
+            } else {
+                // The copy of a refused deletion must leave the files too.
+                check_earlier_refusal(service, id).await?;
+                delete_attachments(service, &attachments).await?;
+                erasure.await.map_err(Error::into_unknown_outcome)?;
+            }
         }
         _ => return refuse_deletion("a change to a group cannot be deleted"),
     }

@@ -64,7 +64,7 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         (id, text, options): Self::Input,
     ) -> Result<(Self, Self::Identity), Error> {
         let membership = Membership::from_caller(caller, id)?;
-        let record = NewRecord::new(caller, encode_send(text, options)?)?;
+        let record = NewRecord::new(caller, encode_send(caller, text, options)?)?;
         let read_sequence = options.and_then(|it| it.read_sequence);
         Ok((Self { membership, read_sequence }, (membership.conversation, record)))
     }
@@ -250,6 +250,6 @@ pub(super) fn build_message(
         content,
         created_at: record.created_at,
         idempotency_key: key.cloned(),
-        details: build_details(parts),
+        details: build_details(membership.service, parts),
     })
 }

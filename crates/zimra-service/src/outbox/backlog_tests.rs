@@ -289,7 +289,9 @@ fn drain_long_posts(author_count: usize, follower_count: usize) -> u64 {
     cluster.set_reachable(satellite, false);
     for author in authors.iter().flat_map(|author| [author; 8]) {
         let text = "x".repeat(MAX_TEXT_BYTES);
-        author.execute(PostRequest::CreatePost { text, reply_to: None }).unwrap();
+        author
+            .execute(PostRequest::CreatePost { text, reply_to: None, attachments: Vec::new() })
+            .unwrap();
     }
     cluster.advance_time(Duration::from_secs(5));
     cluster.set_reachable(satellite, true);
@@ -374,7 +376,11 @@ fn bodies_of_long_posts_delay_no_notice() {
         cluster.move_lease_to(follower.key.cell, SatelliteId(index as u16));
     }
     cluster.advance_time(Duration::from_secs(2));
-    let post = PostRequest::CreatePost { text: "x".repeat(MAX_TEXT_BYTES), reply_to: None };
+    let post = PostRequest::CreatePost {
+        text: "x".repeat(MAX_TEXT_BYTES),
+        reply_to: None,
+        attachments: Vec::new(),
+    };
     let requests = Vec::from_iter(authors.iter().map(|it| it.build_request(post.clone())));
     let results = cluster.block_on(join_all(requests.iter().map(|it| cluster.send_request(it))));
     assert!(results.iter().all(Result::is_ok));

@@ -33,7 +33,13 @@ fn create_users(
 }
 
 fn create_post(author: &TestUser) {
-    author.execute(PostRequest::CreatePost { text: "text".into(), reply_to: None }).unwrap();
+    author
+        .execute(PostRequest::CreatePost {
+            text: "text".into(),
+            reply_to: None,
+            attachments: Vec::new(),
+        })
+        .unwrap();
 }
 
 fn count_feed_posts(user: &TestUser) -> usize {

@@ -65,6 +65,11 @@ pub(super) fn encode_post(
         text: content.text.to_owned(),
         reply_to: content.reply_to.map(|parent| cipher.encrypt_post(parent)),
         created_at,
+        attachments: content
+            .list_attachments()
+            .iter()
+            .map(|it| service.encrypt_attachment(it))
+            .collect(),
     })
 }
 

@@ -114,8 +114,8 @@ pub(crate) async fn handle_request(
         PostRequest::GetFeed { position, limit } => {
             feed::get_feed(service, admit_reader()?, position, limit).await
         }
-        PostRequest::CreatePost { ref text, reply_to } => {
-            execute_write::<PostCreation>(service, request, (text, reply_to)).await
+        PostRequest::CreatePost { ref text, reply_to, ref attachments } => {
+            execute_write::<PostCreation>(service, request, (text, reply_to, attachments)).await
         }
         PostRequest::GetPost { post_id } => {
             let post = posts::get_post(service, admit_reader()?, decrypt_post(post_id)?).await?;

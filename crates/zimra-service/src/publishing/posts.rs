@@ -2,9 +2,9 @@
 
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{Post, Response};
-use zimra_protocol::codec::Encoded;
-use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, PostKey};
+use zimra_protocol::api::{Attachment, MediaPurpose, Post, Response};
+use zimra_protocol::codec::{self, Encoded};
+use zimra_protocol::{AccountKey, Error, ErrorCode, MediaId, PostId, PostKey};
 use zimra_social::Command;
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{
@@ -15,9 +15,9 @@ use zimra_social::streams::{Record, StreamKey};
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
 use super::{cache_posts, notices, warming};
 use crate::Service;
+use crate::media::{check_text_with_attachments, decrypt_attachments, delete_attachments};
 use crate::outbox::check_backlog;
 use crate::records::{AppendSearches, StoredRecord};
-use crate::validation::check_text;
 use crate::writes::{Caller, NewRecord, WriteId, WriteOperation};
 
 fn create_not_found_error() -> Error {
@@ -33,17 +33,21 @@ pub(super) struct PostCreation {
 }
 
 impl<'a> WriteOperation<'a> for PostCreation {
-    type Input = (&'a str, Option<PostId>);
+    type Input = (&'a str, Option<PostId>, &'a [Attachment<MediaId>]);
     type Identity = (StreamKey, NewRecord);
 
     fn prepare_write(
         caller: Caller<'a>,
-        (text, reply_to): Self::Input,
+        (text, reply_to, attachments): Self::Input,
     ) -> Result<(Self, Self::Identity), Error> {
-        check_text(text)?;
+        check_text_with_attachments(text, attachments.len())?;
+        let attachments = decrypt_attachments(caller, MediaPurpose::Post, attachments)?;
+        let encoding = (!attachments.is_empty()).then(|| codec::encode(&attachments));
+        let encoded_attachments = encoding.as_deref().unwrap_or_default();
         let reply_to = (reply_to.map(|post_id| decrypt_post(caller.service, post_id)).transpose())
             .map_err(|error| error.with_field("reply_to"))?;
-        let record = NewRecord::new(caller, PostContent { reply_to, text }.to_body())?;
+        let record =
+            NewRecord::new(caller, PostContent { reply_to, text, encoded_attachments }.to_body())?;
         Ok((Self { reply_to }, (StreamKey::Posts(caller.account), record)))
     }
 
@@ -169,8 +173,14 @@ impl<'a> WriteOperation<'a> for PostDeletion {
         let (service, Self(post)) = (caller.service, self);
         let record =
             service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
-        let is_live = record.ok_or_else(create_not_found_error)?.get_payload().is_some();
-        let command = if is_live { DeletePost(post).into() } else { Command::NoOperation };
-        service.propose_write(&id, command).await.map(|_| Response::Done)
+        let record = record.ok_or_else(create_not_found_error)?;
+        let content = PostContent::from_record(&record);
+        let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
+        delete_attachments(service, &attachments).await?;
+        let command = content.map_or(Command::NoOperation, |_| DeletePost(post).into());
+        match service.propose_write(&id, command).await {
+            Err(error) if !attachments.is_empty() => Err(error.into_unknown_outcome()),
+            result => result.map(|_| Response::Done),
+        }
     }
 }

@@ -190,7 +190,7 @@ impl World {
         store: Arc<MemoryStore>,
     ) -> Rc<Satellite> {
         let cipher = IdCipher::new([7; 16]).with_restore_generation(self.config.restore_generation);
-        let shared = SharedState::new(cipher, store.clone());
+        let shared = SharedState::in_memory(cipher, store.clone());
         let workers = (0..self.config.worker_count).map(|worker| {
             let address = WorkerAddress { satellite: id, worker };
             let host = Rc::new(TestHost { world: self.clone(), address });

@@ -204,6 +204,7 @@ impl Checks {
                 }
                 _ => false,
             },
+            Operation::Media(_) => code == NotFound,
             Operation::Conversation(request) => self.is_expected_conversation_error(request, code),
         }
     }

@@ -85,10 +85,12 @@ impl Session {
                 let (range, limit) = (MessageRange::Newest, DEFAULT_MESSAGE_PAGE_ITEMS);
                 ConversationRequest::ListMessages { conversation_id, range, limit }.into()
             }
-            (44..49, _) => {
-                PostRequest::CreatePost { text: self.generate_text(POST_BYTES), reply_to: None }
-                    .into()
+            (44..49, _) => PostRequest::CreatePost {
+                text: self.generate_text(POST_BYTES),
+                reply_to: None,
+                attachments: Vec::new(),
             }
+            .into(),
             (49..99, _) => return self.load_feed(None).await,
             _ => return self.load_feed(self.feed_cursor.get()).await,
         };

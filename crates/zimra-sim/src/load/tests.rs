@@ -109,7 +109,12 @@ impl User {
     }
 
     async fn create_post(&self, size_bytes: usize) -> Reply {
-        self.execute(PostRequest::CreatePost { text: "x".repeat(size_bytes), reply_to: None }).await
+        self.execute(PostRequest::CreatePost {
+            text: "x".repeat(size_bytes),
+            reply_to: None,
+            attachments: Vec::new(),
+        })
+        .await
     }
 
     /// Posts for `duration_s`, and counts the posts that fail, are sent twice or are late.

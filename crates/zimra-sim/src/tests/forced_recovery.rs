@@ -37,7 +37,7 @@ fn cut_links(cluster: &mut Cluster, satellite: SatelliteId) {
 }
 
 pub(super) fn build_post(text: &str) -> PostRequest {
-    PostRequest::CreatePost { text: text.into(), reply_to: None }
+    PostRequest::CreatePost { text: text.into(), reply_to: None, attachments: Vec::new() }
 }
 
 /// Returns a cluster with one cell, and the token of its only account.

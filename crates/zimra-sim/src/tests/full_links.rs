@@ -54,7 +54,12 @@ fn assert_overload_is_shed(bytes_per_second: u64) {
             let request = Request {
                 token,
                 idempotency_key: Some(IdempotencyKey::TimeOrdered(key_bits.to_be_bytes())),
-                operation: PostRequest::CreatePost { text, reply_to: None }.into(),
+                operation: PostRequest::CreatePost {
+                    text,
+                    reply_to: None,
+                    attachments: Vec::new(),
+                }
+                .into(),
             };
             let frame = ClientFrame::Request { id: 0, request, elapsed_ms: 0 };
             connections.push(cluster.open_connection(address, frame).1);

@@ -125,7 +125,8 @@ fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
         let condition = Condition::HostCut { host: schedule.get_host(peer) };
         cluster.add_condition(satellite, condition, PARTITION_DURATION);
     }
-    let build_post = || PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    let build_post =
+        || PostRequest::CreatePost { text: "text".into(), reply_to: None, attachments: Vec::new() };
     cluster.add_condition(third, Condition::Stopped, outage_duration);
     // This gives the holder the newest log, so only it can win the recovery election.
     send_request(cluster, holder, token, build_post()).unwrap();

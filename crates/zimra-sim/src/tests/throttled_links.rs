@@ -70,8 +70,12 @@ fn run_handoff_with(condition: Condition, lead_time: Duration) -> (Outcome, bool
         let request = Request {
             token: Some(credentials.token),
             idempotency_key: Some(IdempotencyKey::TimeOrdered(key_bits.to_be_bytes())),
-            operation: PostRequest::CreatePost { text: "x".repeat(TEXT_BYTES), reply_to: None }
-                .into(),
+            operation: PostRequest::CreatePost {
+                text: "x".repeat(TEXT_BYTES),
+                reply_to: None,
+                attachments: Vec::new(),
+            }
+            .into(),
         };
         // Like a client that watches the lease, it stays with the holder.
         satellite = find_holder(cluster, cell).unwrap_or(satellite);
@@ -140,7 +144,11 @@ fn follower_that_probes_a_throttled_satellite_refuses_no_write() {
         }
         for satellite in followers.into_iter().cycle().take(50) {
             run_for(cluster, Duration::from_millis(100));
-            let post = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+            let post = PostRequest::CreatePost {
+                text: "text".into(),
+                reply_to: None,
+                attachments: Vec::new(),
+            };
             let result = send_request(cluster, satellite, token, post);
             assert!(result.is_ok(), "{result:?} at {bytes_per_second} bytes a second");
         }

@@ -186,12 +186,15 @@ impl Session {
         let choose_post = || random.try_choose_item(&workload.posts.borrow());
         let page = PageQuery { cursor: None, limit: self.choose_limit() };
         Some(match action {
-            Action::CreatePost => {
-                PostRequest::CreatePost { text: self.generate_text(), reply_to: None }
-            }
+            Action::CreatePost => PostRequest::CreatePost {
+                text: self.generate_text(),
+                reply_to: None,
+                attachments: Vec::new(),
+            },
             Action::CreateReply => PostRequest::CreatePost {
                 reply_to: Some(choose_post()?),
                 text: self.generate_text(),
+                attachments: Vec::new(),
             },
             Action::DeletePost => PostRequest::DeletePost {
                 post_id: random.try_choose_item(&self.user.posts.borrow())?,

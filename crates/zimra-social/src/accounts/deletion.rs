@@ -127,6 +127,7 @@ pub(super) fn delete_account(
     state.sign_in_limits.remove_sources(index);
     publishing::set_author_hidden(state, index, true);
     messaging::publish_names(state, index);
+    crate::media::expire_account(state, index);
     state.erasures.accounts.insert(index, None);
     effects.push(Effect::Publishing(publishing::Effect::ErasurePending));
     Ok(())

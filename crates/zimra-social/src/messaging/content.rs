@@ -1,8 +1,8 @@
 //! The payload of a conversation's record: a [`Content`], and after a text any [`MessagePart`]s.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::MessageContent;
-use zimra_protocol::{AccountKey, Error, ErrorCode, codec};
+use zimra_protocol::api::{Attachment, MessageContent};
+use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, codec};
 
 use crate::streams::{Body, Record};
 
@@ -14,6 +14,8 @@ pub type Content = MessageContent<AccountKey>;
 pub enum MessagePart {
     /// The sequence number of the quoted record.
     Quote(u64),
+    /// A file of the sender.
+    Attachment(Attachment<MediaKey>),
 }
 
 /// Encodes a message without parts.

@@ -27,7 +27,7 @@ fn import_account(
     let key = AccountKey { cell: state.cell, index: account.index };
     let feed = build_feed(key, account)?;
     let records = account.posts.iter().map(|text| {
-        let body = PostContent { reply_to: None, text }.to_body();
+        let body = PostContent { text, ..PostContent::default() }.to_body();
         Record { sender: key, idempotency_key: None, created_at, body }
     });
     state.streams.import_records(StreamKey::Posts(key), 1, records)?;

@@ -1,7 +1,10 @@
 //! Posts and reply lists.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, PostKey, Timestamp, codec};
+use zimra_protocol::api::Attachment;
+use zimra_protocol::{
+    AccountKey, Error, ErrorCode, IdempotencyKey, MediaKey, PostKey, Timestamp, codec,
+};
 
 use super::feed::FormerEntries;
 use super::{Author, Effect, Topic, publish_topic};
@@ -9,23 +12,38 @@ use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
 use crate::{CellState, Effects};
 
 /// The payload of a record in a [`StreamKey::Posts`] stream.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct PostContent<'a> {
     /// The post that this one replies to.
     pub reply_to: Option<PostKey>,
     /// The text.
     pub text: &'a str,
+    /// The bytes that follow the other fields: none, or the encoding of a list of attachments.
+    #[serde(skip)]
+    pub encoded_attachments: &'a [u8],
 }
 
 impl<'a> PostContent<'a> {
     /// Returns the content of `record`, or `None` if the post is deleted.
     pub fn from_record(record: &'a Record<impl AsRef<[u8]>>) -> Option<Self> {
-        codec::decode(record.get_payload()?).ok()
+        let mut payload = record.get_payload()?;
+        let content = codec::decode_next(&mut payload).ok()?;
+        Some(Self { encoded_attachments: payload, ..content })
+    }
+
+    /// Returns the files of the post.
+    pub fn list_attachments(self) -> Vec<Attachment<MediaKey>> {
+        let encoding = Some(self.encoded_attachments).filter(|it| !it.is_empty());
+        encoding.and_then(|encoding| codec::decode(encoding).ok()).unwrap_or_default()
     }
 
     /// Returns the body of a record with this content.
     pub fn to_body(self) -> Body {
-        Body::Payload(codec::encode(&self))
+        let mut payload =
+            Vec::with_capacity(codec::measure_size(&self) + self.encoded_attachments.len());
+        codec::encode_into(&self, &mut payload);
+        payload.extend_from_slice(self.encoded_attachments);
+        Body::Payload(payload.into())
     }
 }
 

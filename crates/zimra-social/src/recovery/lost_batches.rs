@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
+use crate::media::DeleteMedia;
 use crate::messaging::EraseMessage;
 use crate::publishing::{DeletePost, start_post_recount};
 use crate::streams::{RecordId, RecordRef, StreamId, StreamKey, Streams};
@@ -42,7 +43,7 @@ pub struct RepeatErasures {
     pub now: Timestamp,
 }
 
-/// Deletes those of `ids` that are messages or posts, as their senders would.
+/// Deletes those of `ids` that are messages, posts or files, as their senders would.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteRecords {
     /// The records.
@@ -131,7 +132,10 @@ pub(super) fn delete_records(
                 let post = PostKey { author, sequence: sequence as u32 };
                 (StreamKey::Posts(author), DeletePost(post).into())
             }
-            None => continue,
+            None => match stream.to_media_name(sequence) {
+                Some(name) => (state.get_media_stream(name), DeleteMedia(vec![name]).into()),
+                None => continue,
+            },
         };
         // A recovery may have lost the record too, and no holder could apply its erasure.
         if state.streams.has_record(key, sequence) {

@@ -89,7 +89,7 @@ impl Gaps {
         let recovery_count = u64::from(self.count_recoveries());
         match stream {
             StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
-            StreamKey::Posts(_) => recovery_count << POST_NUMBER_BITS,
+            StreamKey::Posts(_) | StreamKey::Media(..) => recovery_count << POST_NUMBER_BITS,
             // In the archive the newest record wins, and a reply list's cursor has the recovery count.
             StreamKey::Replies(_)
             | StreamKey::Changes(_)

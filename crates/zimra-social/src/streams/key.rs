@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, PostKey};
+use zimra_protocol::api::MediaPurpose;
+use zimra_protocol::{AccountKey, CellId, ConversationKey, MediaName, PostKey};
 
 use super::ResultKind;
 
@@ -22,6 +23,8 @@ const DIRECT_KIND: u64 = 3;
 /// Above the discriminant of every [`ResultKind`].
 const PASSES_VALUE: u64 = 31;
 const DEFERRED_DELETIONS_VALUE: u64 = 30;
+/// The first of one value for each [`MediaPurpose`].
+const FIRST_MEDIA_VALUE: u64 = 24;
 
 /// A stream of numbered records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub enum StreamKey {
     Passes(AccountKey),
     /// Deletions that other cells lack, in the conversations that are stored under an account.
     DeferredDeletions(AccountKey),
+    /// The declarations and completions of an account's files.
+    Media(AccountKey, MediaPurpose),
 }
 
 impl StreamKey {
@@ -54,6 +59,7 @@ impl StreamKey {
             | Self::Passes(account)
             | Self::DeferredDeletions(account)
             | Self::ReplyHeaders(account)
+            | Self::Media(account, _)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
         }
@@ -73,6 +79,9 @@ impl StreamKey {
             Self::Results(account, kind) => (account, ACCOUNT_KIND, kind as u64),
             Self::Passes(account) => (account, ACCOUNT_KIND, PASSES_VALUE),
             Self::DeferredDeletions(account) => (account, ACCOUNT_KIND, DEFERRED_DELETIONS_VALUE),
+            Self::Media(owner, purpose) => {
+                (owner, ACCOUNT_KIND, FIRST_MEDIA_VALUE + purpose as u64)
+            }
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())
@@ -162,6 +171,25 @@ impl StreamId {
     pub(super) fn is_refusal_list(self) -> bool {
         let kinds = [ResultKind::Refusals, ResultKind::Suspensions];
         kinds.map(|kind| (kind as u64) << KIND_BITS | ACCOUNT_KIND).contains(&self.discriminator)
+    }
+
+    /// Returns the stream of the file `name`.
+    pub fn from_media_name(name: MediaName) -> Self {
+        let value = FIRST_MEDIA_VALUE + name.purpose as u64;
+        Self { owner: name.owner, discriminator: value << KIND_BITS | ACCOUNT_KIND }
+    }
+
+    /// Returns the name of the file that the record `sequence` would declare, if the stream holds files.
+    pub fn to_media_name(self, sequence: u64) -> Option<MediaName> {
+        let index = (self.discriminator >> KIND_BITS).checked_sub(FIRST_MEDIA_VALUE)?;
+        let purpose = *MediaPurpose::ALL.get(usize::try_from(index).ok()?)?;
+        let name = MediaName { owner: self.owner, purpose, sequence: sequence as u32 };
+        (Self::from_media_name(name) == self).then_some(name)
+    }
+
+    /// Returns whether the stream holds an account's files.
+    pub fn is_media(self) -> bool {
+        self.to_media_name(0).is_some()
     }
 
     /// Returns the number of the post whose replies the stream holds, if it is a reply list.

@@ -86,7 +86,7 @@ impl Streams {
         self.memberships.get(&partition)
     }
 
-    pub(super) fn get_membership_number(&self, partition: u32) -> u64 {
+    pub(crate) fn get_membership_number(&self, partition: u32) -> u64 {
         self.find_membership(partition).map_or(0, |membership| membership.number)
     }
 

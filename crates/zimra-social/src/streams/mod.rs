@@ -148,6 +148,16 @@ impl Streams {
         self.get_tail(stream).is_some_and(|tail| tail.may_have_archived_key(retry))
     }
 
+    /// Returns `false` only if [`Self::append_record`] would take the key of `append` for a new one.
+    pub(crate) fn may_be_repeat(
+        &self,
+        Append { stream, record, checked_sequence }: &Append,
+    ) -> bool {
+        self.find_tail_key(*stream, record).is_some()
+            || (*checked_sequence < self.get_archived_sequence(*stream)
+                && self.may_have_archived_key(*stream, record))
+    }
+
     /// Returns whether a record is deleted although the archive may still return its payload.
     pub fn is_erasure_pending(&self, record: RecordId) -> bool {
         self.erasures.contains_key(&record)

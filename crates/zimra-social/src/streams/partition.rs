@@ -165,6 +165,13 @@ impl Streams {
         self.partitions.iter().map(|(number, partition)| (*number, partition))
     }
 
+    /// Returns whether the holders of the partition `number` may have a batch or a file of it.
+    pub fn has_archived_data(&self, number: u32) -> bool {
+        let mut tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(number)));
+        self.get_partition(number).is_some_and(|partition| partition.get_last_version() > 0)
+            || tails.any(|tail| tail.stream.is_media())
+    }
+
     /// Lists the deleted records of `partition` whose payload the archive may still have.
     pub fn list_pending_erasures(&self, partition: u32) -> impl Iterator<Item = RecordId> {
         let (first, last) = StreamId::get_range(StreamId::list_owners(partition)).into_inner();
@@ -202,8 +209,8 @@ impl Streams {
         }
     }
 
-    /// Adds to `plan` the records of its next streams that were not created within `recent`. Returns
-    /// whether further streams remain. The state may change between two calls.
+    /// Adds to `plan` the records of its next streams that were not created within `recent`, and those
+    /// of files at any age. Returns whether further streams remain. The state may change between two calls.
     pub fn extend_plan(&self, plan: &mut BatchPlan, recent: &Range<Timestamp>) -> bool {
         let Some(streams) = plan.remaining_streams.take() else { return false };
         let mut tails = self.tails.list_tails(streams.clone());
@@ -214,7 +221,7 @@ impl Streams {
             // leaves, and a range cannot span the gap of a forced recovery.
             let mut next_sequence = None;
             let old_records = tail.list_records(0..=u64::MAX).take_while(|(sequence, record)| {
-                !recent.contains(&record.created_at)
+                (!recent.contains(&record.created_at) || tail.stream.is_media())
                     && next_sequence.replace(sequence + 1).is_none_or(|next| next == *sequence)
             });
             for (sequence, record) in old_records {

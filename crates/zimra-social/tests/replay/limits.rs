@@ -55,7 +55,7 @@ impl LogWriter {
     }
 
     fn create_post(&mut self, author: AccountKey) {
-        let body = PostContent { reply_to: None, text: "text" }.to_body();
+        let body = PostContent { text: "text", ..PostContent::default() }.to_body();
         let record = Record { sender: author, idempotency_key: None, created_at: self.now, body };
         let append = Append { stream: StreamKey::Posts(author), record, checked_sequence: 0 };
         self.push(CreatePost { append, is_parent_missing: false });

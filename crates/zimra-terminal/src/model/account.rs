@@ -4,7 +4,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use zimra_client::api;
 
-use super::{AccountId, SessionId, Time};
+use super::{AccountId, Media, SessionId, Time};
 
 /// A new session.
 #[derive(Serialize, ToSchema)]
@@ -76,6 +76,9 @@ pub(crate) struct Profile {
     following: bool,
     /// Whether the caller blocks the account.
     blocked: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    avatar: Option<Media>,
 }
 
 impl From<api::Profile> for Profile {
@@ -89,6 +92,7 @@ impl From<api::Profile> for Profile {
             post_count: profile.post_count,
             following: profile.following,
             blocked: profile.blocked,
+            avatar: profile.avatar.map(Media::from),
         }
     }
 }

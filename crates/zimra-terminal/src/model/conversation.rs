@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zimra_client::{Acknowledged, api};
 
-use super::{Account, AccountId, ConversationId, Receipt, Time, convert_items};
+use super::{Account, AccountId, Attachment, ConversationId, Receipt, Time, convert_items};
 
 /// A member's permissions. Admins add and remove members and change the title.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
@@ -150,6 +150,9 @@ pub(crate) struct Message {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     reply_to_sequence: Option<u64>,
+    /// Absent if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    attachments: Vec<Attachment>,
     created_at: Time,
     /// Only the sender sees it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -191,6 +194,7 @@ impl From<api::Message> for Message {
             sender_id: AccountId(message.sender_id),
             text: Some(text),
             reply_to_sequence: details.reply_to_sequence,
+            attachments: convert_items(details.attachments),
             created_at: Time(message.created_at),
             idempotency_key: message.idempotency_key.map(|key| key.to_string()),
             receipt: None,

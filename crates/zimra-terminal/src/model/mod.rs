@@ -3,6 +3,7 @@
 mod account;
 mod conversation;
 mod list;
+mod media;
 mod post;
 mod scalar;
 
@@ -15,8 +16,11 @@ pub(crate) use conversation::{
     Conversation, ConversationEvent, GapEvent, Message, ReadEvent, Role,
 };
 pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
+pub(crate) use media::{Attachment, Media, NewAttachment, Purpose, Upload};
 pub(crate) use post::{Feed, Post};
-pub(crate) use scalar::{AccountId, ConversationId, Cursor, PostId, SessionId, Time};
+pub(crate) use scalar::{
+    AccountId, ConversationId, Cursor, MediaId, PostId, SessionId, Time, UploadId,
+};
 
 /// Where a write was stored. It reveals a location, so only a terminal that was started with
 /// `--receipts` returns it.

@@ -4,7 +4,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use zimra_client::{Acknowledged, api};
 
-use super::{Account, Cursor, PostId, Receipt, Time, convert_items};
+use super::{Account, Attachment, Cursor, PostId, Receipt, Time, convert_items};
 
 /// A post.
 #[derive(Serialize, ToSchema)]
@@ -17,6 +17,9 @@ pub(crate) struct Post {
     pub(crate) text: Option<String>,
     #[schema(required)]
     reply_to: Option<PostId>,
+    /// Absent if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    attachments: Vec<Attachment>,
     created_at: Time,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -30,6 +33,7 @@ impl From<api::Post> for Post {
             author: post.author.into(),
             text: Some(post.text),
             reply_to: post.reply_to.map(PostId),
+            attachments: convert_items(post.attachments),
             created_at: Time(post.created_at),
             receipt: None,
         }

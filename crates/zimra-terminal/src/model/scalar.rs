@@ -34,6 +34,10 @@ define_opaque_strings! {
     PostId,
     /// The opaque id of a conversation.
     ConversationId,
+    /// The opaque id of a file. Any account that knows it can read the file.
+    MediaId,
+    /// The opaque id of an upload.
+    UploadId,
     /// An opaque position in a list or event stream.
     Cursor,
 }

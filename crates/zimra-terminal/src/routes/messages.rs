@@ -15,7 +15,7 @@ use zimra_protocol::limits::DEFAULT_MESSAGE_PAGE_ITEMS;
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem};
-use crate::model::{Message, convert_items};
+use crate::model::{Message, NewAttachment, convert_items};
 use crate::openapi::RequiredKey;
 use crate::preference::{PreferHeader, ReturnPreference};
 use crate::problem::{Result, create_field_problem};
@@ -30,9 +30,12 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct MessageBody {
-    /// At most 16 KiB of UTF-8.
-    #[schema(min_length = 1)]
+    /// At most 16 KiB of UTF-8. It may be empty or absent only with `attachments`.
+    #[serde(default)]
     text: String,
+    #[serde(default)]
+    #[schema(max_items = 4)]
+    attachments: Vec<NewAttachment>,
     /// An earlier record of the conversation, which the message quotes.
     #[schema(minimum = 1)]
     reply_to_sequence: Option<u64>,
@@ -51,10 +54,12 @@ async fn send_message(
     caller: Caller,
     preference: ReturnPreference,
     Path(conversation_id): Path<ConversationId>,
-    Body(MessageBody { text, reply_to_sequence, read_sequence }): Body<MessageBody>,
+    Body(MessageBody { text, attachments, reply_to_sequence, read_sequence }): Body<MessageBody>,
 ) -> Result<(ReturnPreference, Created<Message>)> {
     caller.require_key()?;
-    let options = SendOptions { reply_to_sequence, read_sequence }.into_field();
+    let options =
+        SendOptions { reply_to_sequence, read_sequence, attachments: convert_items(attachments) }
+            .into_field();
     let request = ConversationRequest::SendMessage { conversation_id, text, options };
     let mut message = Message::from(caller.execute::<Acknowledged<api::Message>>(request).await?);
     message.text.take_if(|_| preference.is_minimal);

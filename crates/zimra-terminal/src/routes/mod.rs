@@ -1,9 +1,11 @@
 //! The routes under `/v1`. Each handler's attribute is both its route and its OpenAPI entry.
 
 mod accounts;
+mod capabilities;
 mod conversations;
 mod events;
 mod graph;
+mod media;
 mod messages;
 mod posts;
 
@@ -33,6 +35,8 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(conversations::build_router())
         .merge(messages::build_router())
         .merge(events::build_router())
+        .merge(media::build_router())
+        .merge(capabilities::build_router())
         .split_for_parts();
     complete_document(&mut document);
     let json = Bytes::from(document.to_json().expect("the document has only string keys"));

@@ -13,7 +13,7 @@ use super::accounts::AccountSelector;
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query};
-use crate::model::{self, Feed, List, ListQuery, Post, SyncQuery};
+use crate::model::{self, Feed, List, ListQuery, NewAttachment, Post, SyncQuery, convert_items};
 use crate::openapi::RequiredKey;
 use crate::preference::{PreferHeader, ReturnPreference};
 use crate::problem::Result;
@@ -30,9 +30,12 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct PostBody {
-    /// At most 16 KiB of UTF-8.
-    #[schema(min_length = 1)]
+    /// At most 16 KiB of UTF-8. It may be empty or absent only with `attachments`.
+    #[serde(default)]
     text: String,
+    #[serde(default)]
+    #[schema(max_items = 4)]
+    attachments: Vec<NewAttachment>,
     reply_to: Option<model::PostId>,
 }
 
@@ -47,8 +50,11 @@ async fn create_post(
     Body(body): Body<PostBody>,
 ) -> Result<(ReturnPreference, Created<Post>)> {
     caller.require_key()?;
-    let request =
-        PostRequest::CreatePost { text: body.text, reply_to: body.reply_to.map(|id| id.0) };
+    let request = PostRequest::CreatePost {
+        text: body.text,
+        reply_to: body.reply_to.map(|id| id.0),
+        attachments: convert_items(body.attachments),
+    };
     let mut post = Post::from(caller.execute::<Acknowledged<api::Post>>(request).await?);
     post.text.take_if(|_| preference.is_minimal);
     Ok((preference, respond_created(post)?))

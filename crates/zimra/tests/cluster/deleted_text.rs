@@ -19,7 +19,7 @@ fn create_environment() -> Environment {
     environment
 }
 
-fn list_files_with_text(environment: &Environment, text: &str) -> Vec<String> {
+pub(crate) fn list_files_with_text(environment: &Environment, text: &str) -> Vec<String> {
     let mut command = Command::new("grep");
     let output = command.args(["-rlsF", text]).arg(environment.get_path("zimra-data")).output();
     String::from_utf8(output.unwrap().stdout).unwrap().lines().map(str::to_owned).collect()

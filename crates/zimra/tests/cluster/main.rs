@@ -16,6 +16,7 @@ mod isolation;
 mod launcher;
 mod lost_voters;
 mod maintenance;
+mod media;
 mod monitoring;
 mod operator_faults;
 mod replacement;

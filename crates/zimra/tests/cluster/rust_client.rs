@@ -18,7 +18,11 @@ fn create_client(environment: &Environment, location: &str) -> Client {
     Client::new(&cluster, location.parse().unwrap()).unwrap().with_timeout(Client::DEFAULT_TIMEOUT)
 }
 
-async fn sign_up(environment: &Environment, handle: &str, location: &str) -> (AccountId, Session) {
+pub(crate) async fn sign_up(
+    environment: &Environment,
+    handle: &str,
+    location: &str,
+) -> (AccountId, Session) {
     let client = create_client(environment, location);
     let credentials = client.sign_up(handle, PASSWORD).await.unwrap();
     (credentials.account_id, client.create_session(credentials.token))

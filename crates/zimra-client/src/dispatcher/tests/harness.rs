@@ -106,8 +106,11 @@ impl Harness {
         &mut self,
         timeout: Duration,
     ) -> oneshot::Receiver<Reply> {
-        let operation =
-            Operation::Post(PostRequest::CreatePost { text: "a".into(), reply_to: None });
+        let operation = Operation::Post(PostRequest::CreatePost {
+            text: "a".into(),
+            reply_to: None,
+            attachments: Vec::new(),
+        });
         self.submit_operation(operation, timeout)
     }
 

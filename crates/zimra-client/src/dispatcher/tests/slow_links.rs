@@ -77,7 +77,8 @@ fn one_late_reply_delays_neither_a_burst_of_reads_nor_their_failover() {
 }
 
 fn submit_long_post(harness: &mut Harness) -> oneshot::Receiver<Reply> {
-    let operation = PostRequest::CreatePost { text: "a".repeat(8000), reply_to: None };
+    let operation =
+        PostRequest::CreatePost { text: "a".repeat(8000), reply_to: None, attachments: Vec::new() };
     harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT)
 }
 
@@ -189,7 +190,8 @@ fn write_behind_a_slow_page_is_acknowledged() {
     harness.get_network().download_ms = 10_000;
     let _page = submit_feed_load(harness);
     harness.run_for(100);
-    let operation = PostRequest::CreatePost { text: "short".into(), reply_to: None };
+    let operation =
+        PostRequest::CreatePost { text: "short".into(), reply_to: None, attachments: Vec::new() };
     let receiver = harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT);
     harness.wait_for_reply(receiver).0.expect("the write waits behind the page");
 }

@@ -104,7 +104,8 @@ fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
     assert_eq!(execute_write(send.into(), Duration::from_secs(1 << 30)), Some(ErrorCode::Blocked));
     user.archive_results();
     disconnect_archive(&cluster, user);
-    let post = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    let post =
+        PostRequest::CreatePost { text: "text".into(), reply_to: None, attachments: Vec::new() };
     assert_eq!(execute_write(post.into(), Duration::ZERO), None);
 }
 
@@ -112,9 +113,11 @@ fn refused_send_with_a_future_key_makes_no_post_need_the_archive() {
 fn applied_deletion_that_was_repeated_during_a_suspension_succeeds_after_it() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
-    let Ok(Response::Post(post, _)) =
-        user.execute(PostRequest::CreatePost { text: "text".into(), reply_to: None })
-    else {
+    let Ok(Response::Post(post, _)) = user.execute(PostRequest::CreatePost {
+        text: "text".into(),
+        reply_to: None,
+        attachments: Vec::new(),
+    }) else {
         panic!("the post was not created")
     };
     let deletion =
@@ -140,7 +143,8 @@ fn reinstatement_distinguishes_applied_and_refused_writes_with_equal_effects() {
     cluster.advance_time(Duration::from_secs(2));
     let send =
         ConversationRequest::SendMessage { conversation_id, text: "text".into(), options: None };
-    let creation = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+    let creation =
+        PostRequest::CreatePost { text: "text".into(), reply_to: None, attachments: Vec::new() };
     let (Ok(Response::Message(message, _)), Ok(Response::Post(post, _))) =
         (user.execute(send), user.execute(creation))
     else {
@@ -183,7 +187,11 @@ fn deletion_and_revocation_with_text_keys_need_no_archive() {
     let cluster = TestCluster::new();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let build_requests = |key: &str| {
-        let creation = PostRequest::CreatePost { text: "text".into(), reply_to: None };
+        let creation = PostRequest::CreatePost {
+            text: "text".into(),
+            reply_to: None,
+            attachments: Vec::new(),
+        };
         let Ok(Response::Post(post, _)) = user.execute(creation) else { panic!("expected a post") };
         let session_id = sign_in(&cluster, PASSWORD).unwrap().token.session_id;
         [

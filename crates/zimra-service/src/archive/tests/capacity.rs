@@ -78,7 +78,11 @@ fn replies_from_another_cell_do_not_grow_a_full_tail() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
     let remote_user = TestUser::sign_up(&cluster, "carol", DHAKA);
-    let build_post = |reply_to| PostRequest::CreatePost { text: "text".into(), reply_to };
+    let build_post = |reply_to| PostRequest::CreatePost {
+        text: "text".into(),
+        reply_to,
+        attachments: Vec::new(),
+    };
     let Ok(Response::Post(post, _)) = chat.user.execute(build_post(None)) else {
         panic!("expected a post")
     };

@@ -43,7 +43,11 @@ impl Chat<'_> {
 
     fn create_post(&self, reply_to: Option<PostId>) -> PostId {
         self.cluster.advance_time(Duration::from_millis(50));
-        match self.user.execute(PostRequest::CreatePost { text: "post".into(), reply_to }) {
+        match self.user.execute(PostRequest::CreatePost {
+            text: "post".into(),
+            reply_to,
+            attachments: Vec::new(),
+        }) {
             Ok(Response::Post(post, _)) => post.decode().unwrap().post_id,
             result => panic!("expected a post, got {result:?}"),
         }
@@ -264,7 +268,13 @@ fn erasure_of_an_account_that_a_lost_batch_had_is_repeated() {
 fn lost_erasure_of_an_account_of_the_same_cell_is_repeated() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
-    chat.user.execute(PostRequest::CreatePost { text: "secret".into(), reply_to: None }).unwrap();
+    chat.user
+        .execute(PostRequest::CreatePost {
+            text: "secret".into(),
+            reply_to: None,
+            attachments: Vec::new(),
+        })
+        .unwrap();
     chat.archive_texts(&["secret"]);
     let old_entries = chat.edit_store(0, |entries| entries.clone());
     chat.user.delete_account(crate::testing::user::PASSWORD).unwrap();

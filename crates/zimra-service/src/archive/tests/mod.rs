@@ -4,6 +4,7 @@ mod capacity;
 mod healing;
 mod inspections;
 mod lost_records;
+mod media;
 mod reconciliation;
 
 use std::collections::BTreeMap;

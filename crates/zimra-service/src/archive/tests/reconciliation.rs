@@ -14,7 +14,7 @@ impl Chat<'_> {
         self.cluster.advance_time(Duration::from_secs(5));
     }
 
-    fn is_confirmed(&self, index: usize) -> bool {
+    pub(super) fn is_confirmed(&self, index: usize) -> bool {
         self.cluster.get_metric(self.holders[index], "unconfirmed_archive_stores") == 0
     }
 }

@@ -29,11 +29,13 @@ fn list_results(owners: [TestUser; 2]) -> BTreeSet<String> {
 
 #[test]
 fn stored_results_match_their_golden_file() {
+    use crate::media::tests::{build_upload, generate_content};
     use AccountRequest::{ChangePassword, DeleteAccount, RevokeSession, UpdateProfile};
     use ConversationRequest::{
         AddMember, CreateConversation, DeleteMessage, MarkRead, RemoveMember, SendMessage, SetTitle,
     };
     use PostRequest::{CreatePost, DeletePost, SetBlocked, SetFollowing};
+    use zimra_protocol::api::{MediaPurpose, MediaRequest};
 
     let cluster = create_cluster();
     let (peer, user, direct_id) = create_far_pair(&cluster);
@@ -42,7 +44,8 @@ fn stored_results_match_their_golden_file() {
     blocker.set_blocked(user, true);
     let conversation_id = user.create_conversation(&[], Some("Group")).unwrap();
     user.send_text(direct_id, "hello").unwrap();
-    user.execute(CreatePost { text: "hello".into(), reply_to: None }).unwrap();
+    user.execute(CreatePost { text: "hello".into(), reply_to: None, attachments: Vec::new() })
+        .unwrap();
     let cipher = cluster.get_access_service().shared.cipher.clone();
     let post_id = cipher.encrypt_post(PostKey { author: user.key, sequence: 1 });
     let Response::Profile(profile) =
@@ -54,13 +57,19 @@ fn stored_results_match_their_golden_file() {
     let session_id = TestUser::open_session(&cluster, &sign_in).unwrap().token.session_id;
     let (account_id, text) = (peer.id, || String::from("text"));
     let [current_password, password] = [PASSWORD, "other password"].map(|it| Password(it.into()));
+    let content = generate_content(1, 10);
+    let upload = user.execute_upload(build_upload(MediaPurpose::Avatar, &content, true)).unwrap();
+    let media_id = upload.media.unwrap().media_id;
     let writes: [(&str, Operation); _] = [
         ("revoke_session", RevokeSession { session_id }.into()),
         ("update_profile", UpdateProfile { display_name: Some(text()), bio: None }.into()),
         ("delete_account", DeleteAccount { password: password.clone() }.into()),
         ("change_password", ChangePassword { current_password, password }.into()),
         ("delete_post", DeletePost { post_id }.into()),
-        ("create_post", CreatePost { text: text(), reply_to: Some(post_id) }.into()),
+        (
+            "create_post",
+            CreatePost { text: text(), reply_to: Some(post_id), attachments: Vec::new() }.into(),
+        ),
         ("set_following", SetFollowing { account_id, is_following: true }.into()),
         ("set_blocked", SetBlocked { account_id, is_blocked: false }.into()),
         (
@@ -77,6 +86,10 @@ fn stored_results_match_their_golden_file() {
         ("remove_member", RemoveMember { conversation_id, account_id }.into()),
         ("mark_read", MarkRead { conversation_id: direct_id, sequence: 1 }.into()),
         ("delete_message", DeleteMessage { conversation_id: direct_id, sequence: 1 }.into()),
+        ("create_upload", build_upload(MediaPurpose::Avatar, &content, false).into()),
+        ("complete_upload", MediaRequest::CompleteUpload { upload_id: upload.upload_id }.into()),
+        ("set_avatar", MediaRequest::SetAvatar { media_id: Some(media_id) }.into()),
+        ("delete_media", MediaRequest::DeleteMedia { media_id }.into()),
     ];
     let mut golden = zimra_golden::Golden::default();
     for is_suspended in [false, true] {

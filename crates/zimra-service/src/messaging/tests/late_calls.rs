@@ -74,7 +74,11 @@ fn refusal_of_a_suspension_is_not_final_while_an_earlier_copy_runs() {
 fn late_call_of_a_previous_holder_stores_no_refused_reply() {
     let cluster = create_cluster();
     let (author, user, _) = create_far_pair(&cluster);
-    let build_post = |reply_to| PostRequest::CreatePost { text: "text".into(), reply_to };
+    let build_post = |reply_to| PostRequest::CreatePost {
+        text: "text".into(),
+        reply_to,
+        attachments: Vec::new(),
+    };
     let Ok(Response::Post(parent, _)) = author.execute(build_post(None)) else {
         panic!("expected a post")
     };

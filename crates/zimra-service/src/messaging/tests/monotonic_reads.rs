@@ -148,7 +148,12 @@ fn no_route_has_an_older_name_than_any_other_has_revealed() {
         let [reader, peer] = [("amara", LAGOS), ("bashir", home)]
             .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home));
         let conversation_id = reader.create_conversation(&[peer], None).unwrap();
-        peer.execute(PostRequest::CreatePost { text: "post".into(), reply_to: None }).unwrap();
+        peer.execute(PostRequest::CreatePost {
+            text: "post".into(),
+            reply_to: None,
+            attachments: Vec::new(),
+        })
+        .unwrap();
         reader.execute(PostRequest::SetFollowing { account_id: peer.id, is_following }).unwrap();
         for (index, first) in (0..).zip(routes.iter().flat_map(|&route| [route; 20])) {
             cluster.advance_time(2 * DELIVERY_TIME);
@@ -174,7 +179,12 @@ fn create_posting_peer(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, Co
     let peer = TestUser::sign_up(cluster, "bashir", DHAKA);
     let conversation_id = reader.create_conversation(&[peer], None).unwrap();
     cluster.advance_time(DELIVERY_TIME);
-    peer.execute(PostRequest::CreatePost { text: "post".into(), reply_to: None }).unwrap();
+    peer.execute(PostRequest::CreatePost {
+        text: "post".into(),
+        reply_to: None,
+        attachments: Vec::new(),
+    })
+    .unwrap();
     (reader, peer, conversation_id)
 }
 
@@ -254,7 +264,8 @@ fn row_of_a_followed_peer_stays_complete_across_an_upgrade() {
     let (reader, peer, conversation_id) = create_posting_peer(&cluster);
     reader.execute(PostRequest::SetFollowing { account_id: peer.id, is_following: true }).unwrap();
     // Under those rules, the deletion of a post raises only the feed's revision.
-    let request = PostRequest::CreatePost { text: "deleted".into(), reply_to: None };
+    let request =
+        PostRequest::CreatePost { text: "deleted".into(), reply_to: None, attachments: Vec::new() };
     let Ok(Response::Post(post, _)) = peer.execute(request) else { panic!("expected a post") };
     peer.execute(PostRequest::DeletePost { post_id: post.decode().unwrap().post_id }).unwrap();
     cluster.advance_time(10 * DELIVERY_TIME);

@@ -95,7 +95,11 @@ fn reinstatement_restores_the_first_result_of_every_write() {
                 conversation_id,
                 title: "New".into(),
             }),
-            user.build_request(PostRequest::CreatePost { text: "hello".into(), reply_to: None }),
+            user.build_request(PostRequest::CreatePost {
+                text: "hello".into(),
+                reply_to: None,
+                attachments: Vec::new(),
+            }),
             user.build_request(PostRequest::SetFollowing {
                 account_id: peer.id,
                 is_following: true,

@@ -62,7 +62,7 @@ fn format_numbers(numbers: impl Iterator<Item = u32>) -> Vec<String> {
 }
 
 fn build_post(text: &str, reply_to: Option<PostId>) -> PostRequest {
-    PostRequest::CreatePost { text: text.into(), reply_to }
+    PostRequest::CreatePost { text: text.into(), reply_to, attachments: Vec::new() }
 }
 
 fn create_reply(user: TestUser, text: &str, parent: Option<PostId>) -> Result<PostId, ErrorCode> {

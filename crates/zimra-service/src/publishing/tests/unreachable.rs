@@ -90,7 +90,13 @@ fn feed_has_the_posts_of_reachable_cells_behind_an_unreachable_post() {
     for author in [near, far] {
         let follow = PostRequest::SetFollowing { account_id: author.id, is_following: true };
         reader.execute(follow).unwrap();
-        author.execute(PostRequest::CreatePost { text: "hello".into(), reply_to: None }).unwrap();
+        author
+            .execute(PostRequest::CreatePost {
+                text: "hello".into(),
+                reply_to: None,
+                attachments: Vec::new(),
+            })
+            .unwrap();
         cluster.advance_time(Duration::from_secs(2));
     }
     far.set_cell_reachable(false);

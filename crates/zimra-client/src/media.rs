@@ -1,0 +1,242 @@
+//! The methods of a [`Session`] for files. They divide each file into parts that suit the link.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tokio::sync::Semaphore;
+use zimra_protocol::api::{
+    FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
+};
+use zimra_protocol::{Error, ErrorCode, IdempotencyKey, MediaId, UploadId};
+
+use crate::transfer_window::{Reservation, TransferWindow};
+use crate::{Session, generate_key};
+
+/// The parts of one transfer that may be unanswered.
+const MAX_CONCURRENT_PARTS: usize = 16;
+/// The size of the downloads that a client assembles at a time. Further ones wait.
+const MAX_DOWNLOAD_BYTES: usize = 256 * 1024 * 1024;
+/// With these, the writes of an upload outlast a failover, as its parts do.
+const WRITE_ATTEMPT_COUNT: u32 = 4;
+
+/// What the transfers of one client share.
+pub(crate) struct Transfers {
+    uplink: TransferWindow,
+    downlink: TransferWindow,
+    download_permits: Semaphore,
+}
+
+impl Default for Transfers {
+    fn default() -> Self {
+        let (uplink, downlink) = Default::default();
+        Self { uplink, downlink, download_permits: Semaphore::new(MAX_DOWNLOAD_BYTES) }
+    }
+}
+
+/// Divides `ranges` into parts, and returns the outputs of `transfer_part` in order.
+async fn transfer_parts<T, F: Future<Output = Result<T, Error>>>(
+    window: &TransferWindow,
+    ranges: impl IntoIterator<Item = Range<u32>>,
+    transfer_part: impl Fn(Range<u32>) -> F,
+) -> Result<Vec<T>, Error> {
+    let (mut transfers, mut outputs) = (FuturesOrdered::new(), Vec::new());
+    for Range { mut start, end } in ranges {
+        while start < end {
+            let select_size = move || window.get_part_size().min(end - start);
+            let mut reservation = pin!(window.reserve_part(select_size));
+            let reservation = loop {
+                tokio::select! {
+                    biased;
+                    Some(result) = transfers.next() => outputs.push(result?),
+                    it = &mut reservation, if transfers.len() < MAX_CONCURRENT_PARTS => break it,
+                }
+            };
+            let part = start..start + reservation.size_bytes;
+            start = part.end;
+            transfers.push_back(measure_transfer(reservation, transfer_part(part)));
+        }
+    }
+    while let Some(result) = transfers.next().await {
+        outputs.push(result?);
+    }
+    Ok(outputs)
+}
+
+async fn measure_transfer<T>(
+    reservation: Reservation<'_>,
+    transfer: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let (size_bytes, result) = (reservation.size_bytes, transfer.await);
+    reservation.record_result(result.is_ok().then_some(size_bytes));
+    result
+}
+
+/// Files and avatars.
+impl Session {
+    /// Uploads a file, and returns once it is on two satellites.
+    ///
+    /// It takes as long as the link needs, and delays the client's other requests by under a second. A
+    /// repeat with the same `key`, or through [`Self::with_key_of`], sends only what is missing.
+    pub async fn upload_media(
+        &self,
+        purpose: MediaPurpose,
+        media_type: MediaType,
+        content: impl Into<Bytes>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Media, Error> {
+        let content = content.into();
+        let key = key.or_else(|| self.get_default_key()).unwrap_or_else(generate_key);
+        let file = FileDescriptor::new(media_type, &content);
+        let upload = async {
+            file.validate(purpose)?;
+            let mut attempt_count = 1;
+            loop {
+                match self.try_upload(purpose, file, &content, &key).await {
+                    Err(error)
+                        if matches!(
+                            error.code,
+                            ErrorCode::OutcomeUnknown | ErrorCode::Unavailable
+                        ) && attempt_count < WRITE_ATTEMPT_COUNT =>
+                    {
+                        attempt_count += 1
+                    }
+                    result => return result,
+                }
+            }
+        };
+        let result = upload.await;
+        result.map_err(|error| Error { idempotency_key: Some(Box::new(key)), ..error })
+    }
+
+    async fn try_upload(
+        &self,
+        purpose: MediaPurpose,
+        file: FileDescriptor,
+        content: &Bytes,
+        key: &IdempotencyKey,
+    ) -> Result<Media, Error> {
+        let window = &self.get_client().get_transfers().uplink;
+        let mut upload: Upload = if file.byte_count <= window.get_request_limit() {
+            let reservation = window.reserve_part(|| file.byte_count).await;
+            let content = Some(FileBytes(content.clone()));
+            let request = MediaRequest::CreateUpload { purpose, file, content };
+            measure_transfer(reservation, self.execute_with_key(request, Some(key.clone()))).await?
+        } else {
+            self.create_upload(purpose, file, Some(key.clone())).await?
+        };
+        let upload_id = upload.upload_id;
+        if upload.media.is_none() {
+            let transfer = async {
+                self.write_ranges(upload_id, upload.missing_ranges, 0, content).await?;
+                let request = MediaRequest::CompleteUpload { upload_id };
+                self.execute_with_key(request, Some(generate_key())).await
+            };
+            // The upload exists, and has taken its share of the quota.
+            upload = transfer.await.map_err(|error| match error.code.is_retryable() {
+                true => error.into_unknown_outcome(),
+                false => error,
+            })?;
+        }
+        upload.media.ok_or_else(|| Error::new(ErrorCode::Internal, "the upload is incomplete"))
+    }
+
+    /// Starts an upload whose parts the application sends. A repeat names the parts that are missing.
+    pub async fn create_upload(
+        &self,
+        purpose: MediaPurpose,
+        file: FileDescriptor,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Upload, Error> {
+        self.execute_with_key(MediaRequest::CreateUpload { purpose, file, content: None }, key)
+            .await
+    }
+
+    /// Stores `content` at `offset` of an upload. Both its ends must be multiples of 1,024, or the file's end.
+    pub async fn write_part(
+        &self,
+        upload_id: UploadId,
+        offset: u32,
+        content: impl Into<Bytes>,
+    ) -> Result<(), Error> {
+        let content = content.into();
+        let end = u32::try_from(content.len()).ok().and_then(|size| offset.checked_add(size));
+        let Some(end) = end.filter(|&end| end > offset) else {
+            let detail = format!("a part at offset {offset} cannot have {} bytes", content.len());
+            return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("offset"));
+        };
+        self.write_ranges(upload_id, std::iter::once(offset..end), offset, &content).await
+    }
+
+    /// Sends the `ranges` of a file. `content` has its bytes from `content_offset`.
+    async fn write_ranges(
+        &self,
+        upload_id: UploadId,
+        ranges: impl IntoIterator<Item = Range<u32>>,
+        content_offset: u32,
+        content: &Bytes,
+    ) -> Result<(), Error> {
+        let window = &self.get_client().get_transfers().uplink;
+        let write_part = |Range { start, end }| {
+            let [first, last] = [start, end].map(|it: u32| (it - content_offset) as usize);
+            let bytes = FileBytes(content.slice(first..last));
+            self.execute::<()>(MediaRequest::WritePart { upload_id, offset: start, bytes })
+        };
+        transfer_parts(window, ranges, write_part).await.map(drop)
+    }
+
+    /// Returns the state of an upload.
+    pub async fn get_upload(&self, upload_id: UploadId) -> Result<Upload, Error> {
+        self.execute(MediaRequest::GetUpload { upload_id }).await
+    }
+
+    /// Verifies the parts of an upload, and returns it with its `media`.
+    pub async fn complete_upload(&self, upload_id: UploadId) -> Result<Upload, Error> {
+        self.execute(MediaRequest::CompleteUpload { upload_id }).await
+    }
+
+    /// Returns a file, and those of its bytes that are within `range`. Pass `0..u32::MAX` for all.
+    pub async fn download_media(
+        &self,
+        media_id: MediaId,
+        range: Range<u32>,
+    ) -> Result<(Media, Bytes), Error> {
+        let Transfers { downlink, download_permits, .. } = self.get_client().get_transfers();
+        let read_part = |part: Range<u32>| {
+            let (offset, limit_bytes) = (part.start, part.len() as u32);
+            self.execute::<(Media, Bytes)>(MediaRequest::ReadMedia {
+                media_id,
+                offset,
+                limit_bytes,
+            })
+        };
+        let select_size = || downlink.get_request_limit().min(range.len() as u32).max(1);
+        let reservation = downlink.reserve_part(select_size).await;
+        let start = range.start.min(u32::MAX - reservation.size_bytes);
+        let result = read_part(start..start + reservation.size_bytes).await;
+        reservation.record_result(result.as_ref().ok().map(|(_, bytes)| bytes.len() as u32));
+        let (media, mut first_part) = result?;
+        first_part.truncate(range.len());
+        let remainder = range.start + first_part.len() as u32..range.end.min(media.byte_count);
+        if remainder.is_empty() {
+            return Ok((media, first_part));
+        }
+        let _permit = download_permits.acquire_many(remainder.len() as u32).await;
+        let parts = transfer_parts(downlink, std::iter::once(remainder), read_part).await?;
+        let mut content = Vec::from(first_part);
+        parts.iter().for_each(|(_, bytes)| content.extend_from_slice(bytes));
+        Ok((media, content.into()))
+    }
+
+    /// Deletes one of the account's files.
+    pub async fn delete_media(&self, media_id: MediaId) -> Result<(), Error> {
+        self.execute(MediaRequest::DeleteMedia { media_id }).await
+    }
+
+    /// Replaces or removes the account's avatar, and deletes the previous one.
+    pub async fn set_avatar(&self, media_id: Option<MediaId>) -> Result<(), Error> {
+        self.execute(MediaRequest::SetAvatar { media_id }).await
+    }
+}

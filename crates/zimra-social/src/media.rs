@@ -1,0 +1,320 @@
+//! Files, as the cell of their owner knows them. Their bytes are on the holders of its archive partition.
+//!
+//! An upload appends a record that declares its file, and the file exists for as long as that record is
+//! no tombstone. Its completion appends a second record, and a holder accepts the batch with that one
+//! only once it has the file. So the archive's versions, healing and erasures cover files too, and the
+//! cell keeps nothing for a single complete file.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{FileDescriptor, MediaPurpose};
+use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, MediaName, Timestamp, codec};
+
+use crate::accounts::WriteFingerprint;
+use crate::checkpoint::checkpoint_fields;
+use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
+use crate::{CellClock, CellState, Table, define_requests};
+
+/// An account's quota is for each such period of its cell's clock.
+const QUOTA_PERIOD: Duration = Duration::from_secs(86_400);
+/// The least that a file takes of the quota, which therefore bounds the number of files too.
+const MIN_CHARGED_BYTES: u32 = 16 * 1024;
+/// The records that one [`ExpireMedia`] erases.
+const STEP_RECORD_COUNT: usize = 256;
+
+/// The payload of a record in a [`StreamKey::Media`] stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum MediaRecord {
+    /// An upload has started.
+    Declaration(FileDescriptor),
+    /// The upload with this sequence number is complete.
+    Completion(u32),
+}
+
+impl MediaRecord {
+    /// Returns the content of `record`, or `None` if it is a tombstone.
+    pub fn from_record(record: &Record<impl AsRef<[u8]>>) -> Option<Self> {
+        codec::decode(record.get_payload()?).ok()
+    }
+
+    /// Returns the file that `record` declares, unless it is deleted.
+    pub fn find_descriptor(record: &Record<impl AsRef<[u8]>>) -> Option<FileDescriptor> {
+        match Self::from_record(record)? {
+            Self::Declaration(file) => Some(file),
+            Self::Completion(_) => None,
+        }
+    }
+
+    /// Returns the body of a record with this content.
+    pub fn to_body(self) -> Body {
+        Body::Payload(codec::encode(&self))
+    }
+}
+
+/// A time, an account index and a purpose.
+type ExpiryKey = (Timestamp, u32, MediaPurpose);
+
+/// What one cell stores of files besides their records. Times are those of its clock.
+#[derive(Default)]
+pub struct MediaState {
+    /// The incomplete uploads, each with its expiry.
+    uploads: Table<MediaName, (FileDescriptor, Timestamp)>,
+    /// The first and last record that are erased at an expiry.
+    expiries: Table<ExpiryKey, (u32, u32)>,
+    /// The number of the [`QUOTA_PERIOD`] that `charged_bytes` is for.
+    quota_period: u64,
+    charged_bytes: Table<u32, u64>,
+    avatars: Table<u32, MediaKey>,
+}
+
+checkpoint_fields!(MediaState { uploads, expiries, quota_period, charged_bytes, avatars });
+
+/// Starts an upload, unless that exceeds the quota of its sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateUpload {
+    /// A [`MediaRecord::Declaration`].
+    pub append: Append,
+    /// The time on the cell's clock.
+    pub now: Timestamp,
+    /// The quota of an account.
+    pub quota_bytes: u64,
+    /// When the upload is deleted if it is incomplete.
+    pub upload_expiry: Timestamp,
+    /// When the file is deleted. Files share an entry if their expiries are equal.
+    pub file_expiry: Option<Timestamp>,
+}
+
+/// Records that two holders have a file. It is refused if the membership has changed since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompleteUpload {
+    /// The file.
+    pub name: MediaName,
+    /// The number of the membership whose holders have the file.
+    pub membership_number: u64,
+    /// Whether a member has not confirmed the file.
+    pub is_under_replicated: bool,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// Deletes files of the cell's accounts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteMedia(pub Vec<MediaName>);
+
+/// Replaces or removes an avatar, and deletes the previous one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetAvatar {
+    /// The account.
+    pub index: u32,
+    /// The new avatar.
+    pub avatar: Option<MediaKey>,
+    /// Whether the handler has found `avatar` to be deleted. A repeat succeeds regardless.
+    pub is_deleted: bool,
+    /// Identifies a repeat.
+    pub write: Option<WriteFingerprint>,
+}
+
+/// Takes one step in erasing what has expired at this time on the cell's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpireMedia(pub Timestamp);
+
+define_requests! {
+    Media: Command -> Outcome {
+        CreateUpload -> AppendOutcome,
+        CompleteUpload -> (),
+        DeleteMedia -> (),
+        SetAvatar -> (),
+        ExpireMedia -> (),
+    }
+}
+
+/// Returns the error for a file that is deleted, has expired or is hidden.
+pub fn create_not_found_error() -> Error {
+    Error::new(ErrorCode::NotFound, "the file does not exist")
+}
+
+fn compute_quota_period(time: Timestamp) -> u64 {
+    time.0 / QUOTA_PERIOD.as_micros() as u64
+}
+
+impl MediaState {
+    /// Returns the file of an incomplete upload.
+    pub fn find_upload(&self, name: MediaName) -> Option<FileDescriptor> {
+        Some(self.uploads.get(&name)?.0)
+    }
+
+    /// Returns the avatar of the account `index`.
+    pub fn find_avatar(&self, index: u32) -> Option<MediaKey> {
+        self.avatars.get(&index).copied()
+    }
+
+    /// Returns whether an [`ExpireMedia`] with `now` would change anything.
+    pub fn has_expired_entries(&self, now: Timestamp) -> bool {
+        self.find_due_expiry(now).is_some()
+            || self.list_expired_uploads(now).next().is_some()
+            || (!self.charged_bytes.is_empty() && self.quota_period < compute_quota_period(now))
+    }
+
+    fn find_due_expiry(&self, now: Timestamp) -> Option<(ExpiryKey, (u32, u32))> {
+        self.expiries.iter().next().map(|(key, range)| (*key, *range)).filter(|it| it.0.0 <= now)
+    }
+
+    fn list_expired_uploads(&self, now: Timestamp) -> impl Iterator<Item = MediaName> {
+        self.uploads.iter().filter(move |(_, upload)| upload.1 <= now).map(|(name, _)| *name)
+    }
+
+    fn advance_quota_period(&mut self, now: Timestamp) {
+        if self.quota_period < compute_quota_period(now) {
+            (self.quota_period, self.charged_bytes) = (compute_quota_period(now), Table::default());
+        }
+    }
+}
+
+impl CellState {
+    /// Returns the stream of the file `name`.
+    pub fn get_media_stream(&self, name: MediaName) -> StreamKey {
+        StreamKey::Media(AccountKey { cell: self.cell, index: name.owner }, name.purpose)
+    }
+
+    /// Returns whether the file `name` is deleted or lost, as far as the cell knows without the archive.
+    pub fn is_media_deleted(&self, name: MediaName) -> bool {
+        let (stream, sequence) = (self.get_media_stream(name), name.sequence.into());
+        let record = self.streams.get_tail_record(stream, sequence);
+        !self.streams.has_record(stream, sequence)
+            || self.streams.is_erasure_pending((stream.to_id(), sequence))
+            || record.is_some_and(|record| MediaRecord::find_descriptor(&record).is_none())
+    }
+}
+
+pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<Outcome, Error> {
+    match command {
+        Command::CreateUpload(command) => create_upload(state, command).map(Outcome::CreateUpload),
+        Command::CompleteUpload(command) => {
+            complete_upload(state, &command).map(Outcome::CompleteUpload)
+        }
+        Command::DeleteMedia(DeleteMedia(names)) => {
+            names.into_iter().for_each(|name| delete_file(state, name));
+            Ok(Outcome::DeleteMedia(()))
+        }
+        Command::SetAvatar(command) => set_avatar(state, &command).map(Outcome::SetAvatar),
+        Command::ExpireMedia(ExpireMedia(now)) => {
+            expire_media(state, now);
+            Ok(Outcome::ExpireMedia(()))
+        }
+    }
+}
+
+fn create_upload(state: &mut CellState, command: CreateUpload) -> Result<AppendOutcome, Error> {
+    let CreateUpload { append, now, quota_bytes, upload_expiry, file_expiry } = command;
+    let (StreamKey::Media(AccountKey { index: owner, .. }, purpose), Some(file)) =
+        (append.stream, MediaRecord::find_descriptor(&append.record))
+    else {
+        return Err(Error::new(ErrorCode::Internal, "the record declares no file"));
+    };
+    state.accounts.require_account(owner)?;
+    state.media.advance_quota_period(now);
+    let used_bytes = state.media.charged_bytes.get(&owner).copied().unwrap_or(0);
+    let total_bytes = used_bytes + u64::from(file.byte_count.max(MIN_CHARGED_BYTES));
+    // This refusal is a retry signal, so it is not stored.
+    if total_bytes > quota_bytes && !state.streams.may_be_repeat(&append) {
+        let end = Timestamp((state.media.quota_period + 1) * QUOTA_PERIOD.as_micros() as u64);
+        let detail = format!(
+            "an account uploads at most {quota_bytes} bytes a day, and this one has used {used_bytes}"
+        );
+        return Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(end - now));
+    }
+    let outcome = state.streams.append_record(append, Ok(()), state.clock)?;
+    if let AppendOutcome::Appended(sequence) = outcome {
+        let (media, sequence) = (&mut state.media, sequence as u32);
+        media.charged_bytes.insert(owner, total_bytes);
+        media.uploads.insert(MediaName { owner, purpose, sequence }, (file, upload_expiry));
+        if let Some(expiry) = file_expiry {
+            media.expiries.get_or_insert_with((expiry, owner, purpose), || (sequence, 0)).1 =
+                sequence;
+        }
+    }
+    Ok(outcome)
+}
+
+fn complete_upload(state: &mut CellState, command: &CompleteUpload) -> Result<(), Error> {
+    let CompleteUpload { name, membership_number, is_under_replicated, now } = *command;
+    if state.is_media_deleted(name) {
+        return Err(create_not_found_error());
+    }
+    if state.media.find_upload(name).is_none() {
+        return Ok(());
+    }
+    let stream = state.get_media_stream(name);
+    let partition = stream.to_id().get_partition();
+    if state.streams.get_membership_number(partition) != membership_number {
+        return Err(Error::new(ErrorCode::Unavailable, "a holder of the file has been replaced"));
+    }
+    state.media.uploads.remove(&name);
+    let body = MediaRecord::Completion(name.sequence).to_body();
+    let record =
+        Record { sender: stream.get_owner(), idempotency_key: None, created_at: now, body };
+    state.streams.push_record(stream, &record);
+    state.streams.partitions.get_or_default(partition).is_under_replicated |= is_under_replicated;
+    Ok(())
+}
+
+fn delete_file(state: &mut CellState, name: MediaName) {
+    state.media.uploads.remove(&name);
+    if state.media.find_avatar(name.owner).is_some_and(|avatar| avatar.get_name() == name) {
+        state.media.avatars.remove(&name.owner);
+    }
+    // No holder could erase a record that a forced recovery has lost.
+    let (stream, sequence) = (state.get_media_stream(name), name.sequence.into());
+    if state.streams.has_record(stream, sequence) {
+        state.streams.delete_record(stream, sequence);
+    }
+}
+
+fn set_avatar(state: &mut CellState, command: &SetAvatar) -> Result<(), Error> {
+    let SetAvatar { index, avatar, is_deleted, write } = *command;
+    if state.accounts.is_repeated_write(index, write)? {
+        return Ok(());
+    }
+    if is_deleted || avatar.is_some_and(|avatar| state.is_media_deleted(avatar.get_name())) {
+        return Err(create_not_found_error().with_field("media_id"));
+    }
+    if let Some(previous) = state.media.find_avatar(index).filter(|&it| Some(it) != avatar) {
+        delete_file(state, previous.get_name());
+    }
+    if let Some(avatar) = avatar {
+        state.media.avatars.insert(index, avatar);
+    }
+    state.accounts.record_write(index, write, CellClock::UNUSED_WALL_TIME, state.clock);
+    Ok(())
+}
+
+fn expire_media(state: &mut CellState, now: Timestamp) {
+    state.media.advance_quota_period(now);
+    let mut names = Vec::from_iter(state.media.list_expired_uploads(now).take(STEP_RECORD_COUNT));
+    while names.len() < STEP_RECORD_COUNT
+        && let Some((key @ (_, owner, purpose), (first, last))) = state.media.find_due_expiry(now)
+    {
+        let name = MediaName { owner, purpose, sequence: first };
+        names.push(name);
+        let stream = state.get_media_stream(name);
+        let gap = state.streams.gaps.list_sequences(stream).find(|it| it.contains(&first.into()));
+        let next = gap.map_or(first + 1, |gap| gap.end as u32);
+        if next <= last {
+            state.media.expiries.insert(key, (next, last));
+        } else {
+            state.media.expiries.remove(&key);
+        }
+    }
+    names.into_iter().for_each(|name| delete_file(state, name));
+}
+
+/// Makes all files of the deleted account `owner` expire at once.
+pub(crate) fn expire_account(state: &mut CellState, owner: u32) {
+    for purpose in MediaPurpose::ALL {
+        let stream = state.get_media_stream(MediaName { owner, purpose, sequence: 0 });
+        if let last @ 1.. = state.streams.get_last_sequence(stream) as u32 {
+            state.media.expiries.insert((Timestamp(0), owner, purpose), (1, last));
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! Uploads, downloads and avatars.
+
+use std::ops::Range;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, FromRequest, Request};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use zimra_client::api::{self, FileDescriptor, MediaRequest};
+use zimra_client::{Client, ErrorCode, MediaId, UploadId};
+use zimra_protocol::limits::MAX_MEDIA_BYTES;
+
+use super::{Created, execute_command, respond_created};
+use crate::caller::Caller;
+use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem, get_header, read_body};
+use crate::model::{self, Media, Purpose, Upload};
+use crate::openapi::RequiredKey;
+use crate::problem::{Problem, Result, create_field_problem};
+
+/// If a browser opens a file as a document, that has no script, and an origin of its own.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; sandbox";
+
+pub(super) fn build_router() -> OpenApiRouter<Client> {
+    OpenApiRouter::new()
+        .routes(routes!(upload_media))
+        .routes(routes!(write_part))
+        .layer(DefaultBodyLimit::max(MAX_MEDIA_BYTES as usize))
+        .routes(routes!(download_media, delete_media))
+        .routes(routes!(create_upload))
+        .routes(routes!(get_upload))
+        .routes(routes!(complete_upload))
+        .routes(routes!(set_avatar, remove_avatar))
+}
+
+/// Bytes of a file.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+struct FileContent(Bytes);
+
+impl<S: Send + Sync> FromRequest<S> for FileContent {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        // Reading the limit's worth would take minutes on a slow link.
+        let length = get_header(request.headers(), "Content-Length")?;
+        if let Some(size_bytes) = length.and_then(|text| text.parse::<u64>().ok())
+            && size_bytes > MAX_MEDIA_BYTES.into()
+        {
+            let reason = format!("must be at most {MAX_MEDIA_BYTES} bytes, but is {size_bytes}");
+            return Err(create_field_problem(ErrorCode::TooLarge, "body", reason));
+        }
+        read_body(request, state, MAX_MEDIA_BYTES as usize).await.map(Self)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct MediaQuery {
+    #[param(inline)]
+    purpose: Purpose,
+    /// The type of the file, if the `Content-Type` header cannot have it.
+    content_type: Option<String>,
+}
+
+/// Uploads a whole file. A repeat sends to the satellites only what they lack.
+#[utoipa::path(
+    post, path = "/v1/media", tag = "media", params(RequiredKey, MediaQuery),
+    request_body(content = FileContent, content_type = "application/octet-stream"),
+    responses((status = CREATED, description = "The file is on two satellites.", body = Media))
+)]
+async fn upload_media(
+    caller: Caller,
+    Query(MediaQuery { purpose, content_type }): Query<MediaQuery>,
+    request: Request,
+) -> Result<Created<Media>> {
+    caller.require_key()?;
+    let header_type = get_header(request.headers(), "Content-Type")?;
+    let media_type = content_type.as_deref().or(header_type).unwrap_or_default().parse()?;
+    let FileContent(content) = FileContent::from_request(request, &()).await?;
+    let (session, key) = caller.into_session();
+    respond_created(session.upload_media(purpose.into(), media_type, content, key).await?)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct UploadBody {
+    purpose: Purpose,
+    /// One of the `content_types` of `/v1/capabilities`.
+    #[schema(example = "image/jpeg")]
+    content_type: String,
+    #[schema(minimum = 1, maximum = 1_048_576)]
+    byte_count: u64,
+    /// The SHA-256 hash of the file, in hexadecimal.
+    #[schema(pattern = "^[0-9A-Fa-f]{64}$")]
+    sha256: String,
+}
+
+fn parse_hash(text: &str) -> Result<[u8; 32]> {
+    hex::FromHex::from_hex(text.trim())
+        .map_err(|_| create_syntax_problem("sha256", "expected 64 hexadecimal digits"))
+}
+
+/// Starts an upload in parts, which can be resumed for a day.
+#[utoipa::path(
+    post, path = "/v1/uploads", tag = "media", params(RequiredKey), request_body = UploadBody,
+    responses((status = CREATED, description = "The upload.", body = Upload))
+)]
+async fn create_upload(caller: Caller, Body(body): Body<UploadBody>) -> Result<Created<Upload>> {
+    caller.require_key()?;
+    let file = FileDescriptor {
+        media_type: body.content_type.parse()?,
+        byte_count: body.byte_count.try_into().unwrap_or(u32::MAX),
+        sha256: parse_hash(&body.sha256)?,
+    };
+    let request = MediaRequest::CreateUpload { purpose: body.purpose.into(), file, content: None };
+    respond_created(caller.execute::<api::Upload>(request).await?)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PartQuery {
+    /// A multiple of 1,024. So is the end of the part, unless it is the end of the file.
+    offset: u32,
+}
+
+/// Stores a part of an upload, of any size and in any order.
+#[utoipa::path(
+    put, path = "/v1/uploads/{id}/content", tag = "media", params(PartQuery),
+    request_body(content = FileContent, content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT, description = "The part is on two satellites."))
+)]
+async fn write_part(
+    caller: Caller,
+    Path(upload_id): Path<UploadId>,
+    Query(PartQuery { offset }): Query<PartQuery>,
+    FileContent(content): FileContent,
+) -> Result<StatusCode> {
+    caller.into_session().0.write_part(upload_id, offset, content).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Returns the parts that an upload lacks.
+#[utoipa::path(
+    get, path = "/v1/uploads/{id}", tag = "media",
+    responses((status = OK, description = "The upload.", body = Upload))
+)]
+async fn get_upload(caller: Caller, Path(upload_id): Path<UploadId>) -> Result<Json<Upload>> {
+    Ok(Json(caller.execute::<api::Upload>(MediaRequest::GetUpload { upload_id }).await?.into()))
+}
+
+/// Verifies the hash of an upload's parts.
+#[utoipa::path(
+    post, path = "/v1/uploads/{id}/completion", tag = "media",
+    responses((status = CREATED, description = "The file is on two satellites.", body = Upload))
+)]
+async fn complete_upload(
+    caller: Caller,
+    Path(upload_id): Path<UploadId>,
+    _: EmptyBody,
+) -> Result<Created<Upload>> {
+    respond_created(
+        caller.execute::<api::Upload>(MediaRequest::CompleteUpload { upload_id }).await?,
+    )
+}
+
+/// One range of a `Range` header.
+#[derive(Debug, PartialEq, Eq)]
+enum RangeRequest {
+    Offsets(Range<u32>),
+    /// This many bytes at the end.
+    Suffix(u32),
+}
+
+/// Returns `None` for anything but one valid range of bytes, which RFC 9110 lets a server ignore.
+fn parse_range(text: &str) -> Option<RangeRequest> {
+    let (first, last) = text.trim().strip_prefix("bytes=")?.trim().split_once('-')?;
+    let parse_offset = |text: &str| Some(text.parse::<u64>().ok()?.try_into().unwrap_or(u32::MAX));
+    if first.is_empty() {
+        return parse_offset(last).map(RangeRequest::Suffix);
+    }
+    let (first, last) =
+        (parse_offset(first)?, if last.is_empty() { u32::MAX } else { parse_offset(last)? });
+    (first <= last).then(|| RangeRequest::Offsets(first..last.saturating_add(1)))
+}
+
+/// Returns a file, or the one range of it that a `Range` header names.
+#[utoipa::path(
+    get, path = "/v1/media/{id}", tag = "media",
+    params(("Range" = Option<String>, Header, nullable = false, example = "bytes=0-1023")),
+    responses(
+        (status = OK, description = "The file, with the `Content-Type` of its upload.",
+            content((FileContent = "application/octet-stream"), (FileContent = "*/*"))),
+        (status = PARTIAL_CONTENT, description = "The range.",
+            content((FileContent = "application/octet-stream"), (FileContent = "*/*"))),
+        (status = NOT_MODIFIED, description = "The file of `If-None-Match` still exists."),
+    )
+)]
+async fn download_media(
+    caller: Caller,
+    Path(media_id): Path<MediaId>,
+    request_headers: HeaderMap,
+) -> Result<Response> {
+    let (session, entity_tag) = (caller.into_session().0, format!("\"{media_id}\""));
+    let get_media = async || session.download_media(media_id, 0..0).await.map(|(media, _)| media);
+    let cache_headers =
+        [(header::ETAG, &*entity_tag), (header::CACHE_CONTROL, "private, no-cache")];
+    if request_headers.get(header::IF_NONE_MATCH).is_some_and(|tag| *tag == entity_tag) {
+        get_media().await?;
+        return Ok((StatusCode::NOT_MODIFIED, cache_headers).into_response());
+    }
+    let range = match get_header(&request_headers, "Range")?.and_then(parse_range) {
+        Some(RangeRequest::Offsets(range)) => Some(range),
+        Some(RangeRequest::Suffix(length)) => {
+            Some(get_media().await?.byte_count.saturating_sub(length)..u32::MAX)
+        }
+        None => None,
+    };
+    let (media, content) =
+        session.download_media(media_id, range.clone().unwrap_or(0..u32::MAX)).await?;
+    let (content_type, byte_count) = (media.media_type.as_str(), media.byte_count);
+    let is_document = content_type.starts_with("application/");
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_DISPOSITION, if is_document { "attachment" } else { "inline" }),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::ACCEPT_RANGES, "bytes"),
+    ];
+    let Some(Range { start, .. }) = range else {
+        return Ok((cache_headers, headers, content).into_response());
+    };
+    let (offsets, mut response) = if content.is_empty() {
+        let detail = format!("Range starts at {start}, but the file has {byte_count} bytes");
+        let (status, code) =
+            (StatusCode::RANGE_NOT_SATISFIABLE, ErrorCode::InvalidRequest.as_str());
+        ("*".to_owned(), Problem::new(status, code, detail.into()).into_response())
+    } else {
+        let offsets = format!("{start}-{}", start as usize + content.len() - 1);
+        (offsets, (StatusCode::PARTIAL_CONTENT, cache_headers, headers, content).into_response())
+    };
+    let value = HeaderValue::try_from(format!("bytes {offsets}/{byte_count}"));
+    response.headers_mut().insert(header::CONTENT_RANGE, value.expect("the value is ASCII"));
+    Ok(response)
+}
+
+/// Deletes one of the caller's files. Deleting a message or post deletes its files too.
+#[utoipa::path(
+    delete, path = "/v1/media/{id}", tag = "media",
+    responses((status = NO_CONTENT, description = "The file is deleted."))
+)]
+async fn delete_media(
+    caller: Caller,
+    Path(media_id): Path<MediaId>,
+    _: EmptyBody,
+) -> Result<StatusCode> {
+    execute_command(caller, MediaRequest::DeleteMedia { media_id }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct AvatarBody {
+    /// An image that the caller has uploaded for the purpose `avatar`.
+    media_id: model::MediaId,
+}
+
+/// Replaces the caller's avatar, and deletes the previous one.
+#[utoipa::path(
+    put, path = "/v1/accounts/me/avatar", tag = "accounts", request_body = AvatarBody,
+    responses((status = NO_CONTENT, description = "The profile has the avatar."))
+)]
+async fn set_avatar(caller: Caller, Body(body): Body<AvatarBody>) -> Result<StatusCode> {
+    execute_command(caller, MediaRequest::SetAvatar { media_id: Some(body.media_id.0) }).await
+}
+
+/// Deletes the caller's avatar.
+#[utoipa::path(
+    delete, path = "/v1/accounts/me/avatar", tag = "accounts",
+    responses((status = NO_CONTENT, description = "The profile has no avatar."))
+)]
+async fn remove_avatar(caller: Caller, _: EmptyBody) -> Result<StatusCode> {
+    execute_command(caller, MediaRequest::SetAvatar { media_id: None }).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_valid_range_of_bytes_is_parsed() {
+        assert_eq!(parse_range("bytes=0-0"), Some(RangeRequest::Offsets(0..1)));
+        assert_eq!(parse_range("bytes=5-"), Some(RangeRequest::Offsets(5..u32::MAX)));
+        assert_eq!(parse_range("bytes=5-99999999999"), Some(RangeRequest::Offsets(5..u32::MAX)));
+        assert_eq!(parse_range("bytes=-5"), Some(RangeRequest::Suffix(5)));
+        for text in ["bytes=5-4", "bytes=0-1,3-4", "bytes=-", "items=0-1", "bytes=a-"] {
+            assert_eq!(parse_range(text), None, "{text}");
+        }
+    }
+}
