@@ -11,6 +11,7 @@ use zimra_protocol::{
     Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, SlotTable,
     WorkerAddress,
 };
+use zimra_replication::ProbeAnswer;
 use zimra_service::CachedPage;
 
 use crate::ingress::clients::PASSWORD_REQUEST_TIMEOUT;
@@ -27,6 +28,8 @@ pub struct ConnectionId(pub u64);
 pub enum Input {
     /// A frame from a worker of another satellite, or of this one.
     PeerFrame { from: SatelliteId, frame: Bytes },
+    /// An [`Outputs::probe_satellite`] has shown a shortage of CPU time.
+    ProbeAnswered(ProbeAnswer),
     /// A client connected. Connections with the same `terminal` share the sign-up rate limit.
     ClientConnected { connection: ConnectionId, terminal: u64 },
     /// A client sent a frame, which has waited for `age`.
@@ -69,6 +72,9 @@ pub trait Outputs {
     fn run_job(&mut self, job: Job);
     /// Hints that frames will soon be sent to `to`.
     fn prepare_connection(&mut self, to: SatelliteId);
+    /// Asks whether a thread of `to`, or of this satellite, is late because it waits for a core. If so,
+    /// and `to` is reachable, [`Input::ProbeAnswered`] follows. This satellite stands for its log thread.
+    fn probe_satellite(&mut self, _to: SatelliteId) {}
     /// Records an event for operators.
     fn record_lease_event(&mut self, event: LeaseEvent);
 }

@@ -46,5 +46,5 @@ pub use ingress::slowdown::{CpuPressure, Slowdown, SlowdownMeter, ThreadTimes};
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
 pub use proposals::Round;
-pub use zimra_replication::has_log_entries;
+pub use zimra_replication::{ProbeAnswer, has_log_entries};
 pub use zimra_service::{CachedPage, SharedState};

@@ -59,6 +59,8 @@ define_counters! {
     late_handoffs,
     /// Times that a worker gave up its leases for a slow link or a shortage of CPU time.
     impairments,
+    /// Answers to liveness probes that explained a silence by a shortage of CPU time.
+    answered_probes,
     /// Frames from other workers that could not be decoded.
     malformed_frames,
 }

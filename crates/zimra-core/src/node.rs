@@ -368,6 +368,10 @@ impl NodeCore {
                     tracing::warn!(%from, %error, "dropped the rest of a malformed frame");
                 }
             }
+            Input::ProbeAnswered(answer) => {
+                worker.counters.answered_probes.increment();
+                groups.engine.borrow_mut().handle_probe_answer(worker.get_time().monotonic, answer)
+            }
             Input::ClientConnected { connection, terminal } => {
                 self.clients.open_connection(connection, terminal)
             }
@@ -554,6 +558,9 @@ impl NodeCore {
         }
         while let Some(message) = engine.poll_message() {
             RelayRoutes(worker).send_replication_frame(message);
+        }
+        while let Some(satellite) = engine.poll_probe() {
+            outputs.probe_satellite(satellite);
         }
         worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
         worker.jobs.borrow_mut().flush(outputs);

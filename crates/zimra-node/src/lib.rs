@@ -6,6 +6,7 @@
 //! | Thread | Job |
 //! |---|---|
 //! | `listener` | accepts sockets, and passes each to the service that it names |
+//! | `liveness` | answers peers that probe whether this satellite is starved or has failed |
 //! | `workers` | runs the links to other satellites, and while light also all workers with their terminals |
 //! | `worker-N` | runs worker `N` and possibly others, with their terminals, while the satellite is busy |
 //! | `terminals-N` | runs terminals of worker `N` and possibly of others, while their workers are busy |
@@ -27,6 +28,7 @@ mod lateness;
 mod launcher_relay;
 mod lease_events;
 mod links;
+mod liveness;
 mod mailbox;
 mod memory;
 mod pacer;
@@ -40,13 +42,13 @@ mod threads;
 mod worker;
 
 use std::convert::Infallible;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use zimra_config::DataDirectory;
 use zimra_protocol::{MemoryPart, SatelliteId};
-use zimra_transport::{Listener, Service};
+use zimra_transport::{Listener, ProbeResponder, Prober, Service};
 
 pub use crate::memory::TaggingAllocator;
 use crate::satellite::Satellite;
@@ -68,7 +70,11 @@ pub fn run(
     let (threads, failures) = Threads::new();
     let (satellite, records) = Satellite::open(directory, cluster, id, threads)?;
     satellite.start_initial_workers(records);
-    let listener = bind_listener(&satellite)?;
+    let (listener, responder) = bind_port(&satellite)?;
+    satellite.threads.spawn_thread("liveness", {
+        let satellite = satellite.clone();
+        move || liveness::serve_probes(&satellite, responder)
+    });
     satellite.threads.spawn_thread("listener", {
         let satellite = satellite.clone();
         move || dispatch_sockets(&satellite, listener)
@@ -96,9 +102,15 @@ fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Resul
     }
 }
 
-fn bind_listener(satellite: &Satellite) -> Result<Listener> {
+fn bind_port(satellite: &Satellite) -> Result<(Listener, ProbeResponder)> {
     let (host, port) = satellite.cluster.get_address(&satellite.schedule, satellite.id);
-    Listener::bind(satellite.network.clone()).map_err(|error| match error.kind() {
+    let network = &satellite.network;
+    let bind_sockets = || {
+        let sockets = (Listener::bind(network.clone())?, ProbeResponder::bind(network.clone())?);
+        _ = satellite.liveness.prober.set(Prober::bind(network.clone())?);
+        Ok(sockets)
+    };
+    bind_sockets().map_err(|error: io::Error| match error.kind() {
         ErrorKind::AddrInUse => anyhow!(
             "port {port} is in use; stop the program that uses it, or change `base_port` in \
              cluster.toml on every host"

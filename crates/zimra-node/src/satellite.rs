@@ -20,6 +20,7 @@ use crate::clock::Clock;
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
 use crate::links::{self, Links};
+use crate::liveness::Liveness;
 use crate::mailbox::Mailbox;
 use crate::runner::{Components, Owner, Runner, RunnerMetrics, ThreadLoads};
 use crate::slots::StoredSlots;
@@ -64,6 +65,7 @@ pub(crate) struct Satellite {
     pub(crate) jobs: JobPools,
     pub(crate) threads: Threads,
     pub(crate) lease_events: LeaseEvents,
+    pub(crate) liveness: Liveness,
     pub(crate) runner_metrics: RunnerMetrics,
     pub(crate) thread_loads: ThreadLoads,
     is_draining: AtomicBool,
@@ -147,6 +149,7 @@ impl Satellite {
             jobs: JobPools::new(threads.clone()),
             launcher_directory,
             lease_events: LeaseEvents::default(),
+            liveness: Liveness::default(),
             is_draining: AtomicBool::new(false),
             runner_metrics: RunnerMetrics::default(),
             thread_loads: ThreadLoads::default(),

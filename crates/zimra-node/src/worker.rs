@@ -14,6 +14,7 @@ use zimra_protocol::{
 use zimra_storage::Submission;
 use zimra_transport::AcceptedSocket;
 
+use crate::liveness::PendingProbes;
 use crate::mailbox::Mailbox;
 use crate::runner::Components;
 use crate::satellite::Satellite;
@@ -49,6 +50,7 @@ pub(crate) struct Worker {
     pub(crate) mailbox: Arc<Mailbox<Message>>,
     pub(crate) core: NodeCore,
     terminals: TerminalShards,
+    probes: PendingProbes,
     /// Whether the core must advance before its timeout.
     has_input: bool,
     /// Of the last log batch that the core knows to be durable.
@@ -87,6 +89,7 @@ impl Worker {
             index,
             mailbox,
             terminals: TerminalShards::default(),
+            probes: PendingProbes::default(),
             has_input: false,
             synced_number: 0,
             messages: Vec::new(),
@@ -139,9 +142,14 @@ impl Worker {
 
     pub(crate) fn advance_core(&mut self, now: Now, output: &mut TurnOutput) {
         self.forward_sync();
-        let Self { satellite, index, mailbox, terminals, .. } = self;
-        self.core
-            .advance(now, &mut WorkerIo { satellite, index: *index, mailbox, terminals, output });
+        let Self { satellite, index, mailbox, terminals, probes, .. } = self;
+        for answer in probes.take_answers(satellite) {
+            self.core.handle_input(Input::ProbeAnswered(answer));
+        }
+        self.core.advance(
+            now,
+            &mut WorkerIo { satellite, index: *index, mailbox, terminals, probes, output },
+        );
         self.has_input = false;
         let progress = &satellite.sync_progress[usize::from(*index)];
         if progress.set_awaited(self.core.is_sync_awaited(), self.synced_number) {
@@ -216,6 +224,7 @@ struct WorkerIo<'a> {
     index: u8,
     mailbox: &'a Arc<Mailbox<Message>>,
     terminals: &'a mut TerminalShards,
+    probes: &'a mut PendingProbes,
     output: &'a mut TurnOutput,
 }
 
@@ -263,6 +272,10 @@ impl Outputs for WorkerIo<'_> {
 
     fn prepare_connection(&mut self, to: SatelliteId) {
         self.output.link_messages.push(links::Message::PrepareConnection(to));
+    }
+
+    fn probe_satellite(&mut self, to: SatelliteId) {
+        self.probes.send_probe(self.satellite, to);
     }
 
     fn record_lease_event(&mut self, event: LeaseEvent) {

@@ -135,8 +135,10 @@ impl Disk {
     }
 
     /// Keeps a `pause` of this process, in which it could not sync, from counting as a stall.
-    pub(crate) fn exclude_pause(&mut self, pause: Duration) {
-        self.unsynced.iter_mut().for_each(|batch| batch.opened_at = batch.opened_at + pause);
+    pub(crate) fn exclude_pause(&mut self, now: MonotonicTime, pause: Duration) {
+        for batch in &mut self.unsynced {
+            batch.opened_at = batch.opened_at + pause.min(now - batch.opened_at);
+        }
     }
 
     pub(crate) fn is_stalled(&self, now: MonotonicTime, timeout: Duration) -> bool {

@@ -16,6 +16,24 @@ pub struct Health {
     pub is_starved: bool,
 }
 
+impl Health {
+    /// Returns whether the satellite spends less time stalled than on a core.
+    pub(crate) fn has_spare_cpu(self) -> bool {
+        self.stall_percent < 100
+    }
+}
+
+/// The evidence that a shortage of CPU time, and no failure, explains a satellite's silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProbeAnswer {
+    /// The probed satellite. If it is this one, its log thread is waiting for a core.
+    pub from: SatelliteId,
+    /// When its process started, on the local clock. The answer says nothing about an earlier one.
+    pub started_at: MonotonicTime,
+    /// Whether a thread of this satellite is waiting for a core.
+    pub is_local_starved: bool,
+}
+
 /// It has at most one entry for each slot of the constellation.
 #[derive(Default)]
 pub(crate) struct HealthTable(FxHashMap<SatelliteId, (Health, MonotonicTime)>);

@@ -8,6 +8,9 @@
 //! leader's term under the same epoch. A healed link therefore cannot revive a lease: the replica
 //! may have voted in between, and must confirm the term again.
 //!
+//! A grant also outlasts `MIN_PROBE_COUNT` liveness probes, each sent in a turn of its own. So an
+//! engine whose turns are seconds apart cannot mistake a starved sender for a failed one.
+//!
 //! Grants are kept per incarnation of the sender and end only by timeout. Incarnations are not
 //! ordered, so ending a grant upon seeing another incarnation would let a delayed frame of a dead
 //! process cancel a grant to the live one.
@@ -15,22 +18,35 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::MonotonicTime;
+use zimra_protocol::{MonotonicTime, SatelliteId};
 
 use crate::message::{Epoch, Sender};
+use crate::{Config, ProbeAnswer};
 
+const MIN_PROBE_COUNT: u32 = 3;
+
+#[derive(Default)]
 struct LeaseGrant {
     epoch: Epoch,
+    renewed_at: MonotonicTime,
     expires_at: MonotonicTime,
     /// The rest of the latest failure timeout. No lease relies on it, so it ends with the queueing.
     extension: Duration,
     /// The queue delay for which the latest grace period allows.
     queue_delay: Duration,
+    next_probe_at: MonotonicTime,
+    unanswered_probe_count: u32,
 }
 
 impl LeaseGrant {
     fn get_end(&self) -> MonotonicTime {
-        self.expires_at + self.extension
+        let is_probed = self.unanswered_probe_count >= MIN_PROBE_COUNT;
+        if is_probed { self.expires_at + self.extension } else { MonotonicTime::NEVER }
+    }
+
+    fn restart_probes(&mut self, config: &Config, now: MonotonicTime) {
+        self.next_probe_at = now + config.get_watchdog_interval();
+        self.unanswered_probe_count = 0;
     }
 }
 
@@ -45,19 +61,56 @@ impl LeaseGrants {
         Self { by_sender: FxHashMap::default(), last_epoch: first_epoch }
     }
 
-    /// Makes the grant to `sender` last at least until `expires_at`, and returns its epoch.
-    pub(crate) fn renew(&mut self, sender: Sender, expires_at: MonotonicTime) -> Epoch {
+    /// Makes the grant to `sender` last at least for `duration`, and returns its epoch.
+    pub(crate) fn renew(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        sender: Sender,
+        duration: Duration,
+    ) -> Epoch {
         let grant = self.by_sender.entry(sender).or_insert_with(|| {
             self.last_epoch.0 += 1;
-            LeaseGrant {
-                epoch: self.last_epoch,
-                expires_at,
-                extension: Duration::ZERO,
-                queue_delay: Duration::ZERO,
-            }
+            LeaseGrant { epoch: self.last_epoch, ..LeaseGrant::default() }
         });
-        grant.expires_at = grant.expires_at.max(expires_at);
+        (grant.renewed_at, grant.expires_at) = (now, grant.expires_at.max(now + duration));
+        grant.restart_probes(config, now);
         grant.epoch
+    }
+
+    /// Gives a starved satellite the longest failure timeout. Unless this one `has_spare_cpu`, it
+    /// would be no faster as the holder, so the timeout also restarts.
+    pub(crate) fn handle_probe_answer(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        answer: ProbeAnswer,
+        has_spare_cpu: bool,
+    ) {
+        for (sender, grant) in &mut self.by_sender {
+            if sender.satellite == answer.from && answer.started_at <= grant.renewed_at {
+                let start = if has_spare_cpu { grant.renewed_at } else { now };
+                let end = start + config.get_failure_timeout(Duration::MAX);
+                if !has_spare_cpu {
+                    grant.restart_probes(config, now);
+                }
+                grant.extension = grant.extension.max(end - grant.expires_at);
+            }
+        }
+    }
+
+    /// Appends the satellites whose probe is due to `probes`.
+    pub(crate) fn take_due_probes(
+        &mut self,
+        config: &Config,
+        now: MonotonicTime,
+        probes: &mut Vec<SatelliteId>,
+    ) {
+        for (sender, grant) in self.by_sender.iter_mut().filter(|(_, it)| it.next_probe_at <= now) {
+            grant.next_probe_at = now + config.heartbeat_interval;
+            grant.unanswered_probe_count += 1;
+            probes.push(sender.satellite);
+        }
     }
 
     pub(crate) fn get_epoch(&self, sender: Sender) -> Option<Epoch> {
@@ -78,8 +131,9 @@ impl LeaseGrants {
         }
     }
 
-    pub(crate) fn get_next_expiry(&self) -> Option<MonotonicTime> {
-        self.by_sender.values().map(LeaseGrant::get_end).min()
+    /// Returns the time of the next expiry or probe.
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.by_sender.values().map(|grant| grant.get_end().min(grant.next_probe_at)).min()
     }
 
     /// Ends the grants that are due, and returns their recipients.

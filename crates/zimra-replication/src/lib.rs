@@ -51,6 +51,6 @@ pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;
 pub use engine::Engine;
-pub use health::Health;
+pub use health::{Health, ProbeAnswer};
 pub use image::encode_replica_image;
 pub use record::has_log_entries;

@@ -23,7 +23,7 @@ const MAX_COUNTER: u64 = 1 << 62;
 pub(crate) struct Incarnation(pub(crate) u64);
 
 /// Identifies one uninterrupted grant of one engine to another. Never reused, even after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Epoch(pub(crate) u64);
 
 /// The engine that sent a frame.

@@ -18,7 +18,7 @@ use crate::health::HealthTable;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
 use crate::sync_lag::SyncLag;
-use crate::{Config, Health};
+use crate::{Config, Health, ProbeAnswer};
 
 /// How long a suspected peer is still probed after the last group stopped using it. It exceeds the
 /// time for which the schedule names a satellite, so that suspicion does not flap.
@@ -54,6 +54,9 @@ pub(crate) struct Peer {
     /// Counting heartbeats, rather than time, keeps a pause of this process from causing suspicion.
     unanswered_count: u32,
     unanswered_since: Option<MonotonicTime>,
+    /// Set if a probe was answered since the last response: the part of `unanswered_count` that
+    /// counts toward no timeout.
+    excused_count: Option<u32>,
     /// Whether a heartbeat was skipped since the last response. It counts toward the timeout too.
     has_skipped_heartbeat: bool,
     is_unreachable: bool,
@@ -195,11 +198,40 @@ impl Peer {
         );
         self.unanswered_count = 0;
         self.unanswered_since = None;
+        self.excused_count = None;
         self.has_skipped_heartbeat = false;
         self.is_unreachable = false;
         self.notices
             .retain(|_, pending| pending.sent_since.is_none_or(|since| since > response.sent_at));
         !was_steady
+    }
+
+    /// Gives a starved peer the longest failure timeout. Unless this satellite `has_spare_cpu`, no
+    /// replacement would be faster, so the timeout also restarts.
+    pub(crate) fn handle_probe_answer(&mut self, answer: ProbeAnswer, has_spare_cpu: bool) {
+        if self.unanswered_count > 0
+            && (self.response.is_none() || answer.started_at <= self.responded_at)
+        {
+            let excused_count = self.excused_count.get_or_insert(0);
+            if !has_spare_cpu {
+                *excused_count = self.unanswered_count;
+            }
+        }
+    }
+
+    /// Returns the length of the heartbeat intervals that count toward the failure timeout.
+    fn measure_silence(&self, config: &Config) -> Duration {
+        let count = self.unanswered_count - self.excused_count.unwrap_or_default();
+        config.heartbeat_interval * count.saturating_add(self.has_skipped_heartbeat.into())
+    }
+
+    /// Returns whether the notice about `group` is unacknowledged, and the peer may only be late.
+    pub(crate) fn may_acknowledge_notice(&self, config: &Config, group: GroupId) -> bool {
+        self.is_reachable()
+            && self.notices.contains_key(&group)
+            && (self.excused_count.is_some()
+                || self.measure_silence(config) + config.heartbeat_interval
+                    < config.election_timeout)
     }
 
     fn build_heartbeat(&mut self, config: &Config, now: MonotonicTime, health: Health) -> Message {
@@ -314,14 +346,22 @@ impl Peers {
     /// Returns the reachable peers that have left `election_timeout` of heartbeats unanswered.
     pub(crate) fn list_timed_out(&self, config: &Config) -> Vec<SatelliteId> {
         let has_timed_out = |peer: &Peer| {
-            let interval_count =
-                peer.unanswered_count.saturating_add(peer.has_skipped_heartbeat.into());
+            let grace_period =
+                peer.excused_count.map_or(peer.get_grace_period(config), |_| Duration::MAX);
             peer.is_reachable()
-                && interval_count * config.heartbeat_interval
-                    >= config.get_failure_timeout(peer.get_grace_period(config))
+                && peer.measure_silence(config) >= config.get_failure_timeout(grace_period)
         };
         let timed_out = self.by_satellite.iter().filter(|(_, peer)| has_timed_out(peer));
         timed_out.map(|(&satellite, _)| satellite).collect()
+    }
+
+    /// Lists the reachable peers that have left several heartbeats unanswered beyond their round trip.
+    pub(crate) fn list_overdue(&self, config: &Config) -> impl Iterator<Item = SatelliteId> {
+        let is_overdue = |peer: &Peer| {
+            let timeout = peer.get_round_trip() + config.get_watchdog_interval();
+            peer.is_reachable() && peer.measure_silence(config) > timeout
+        };
+        self.by_satellite.iter().filter(move |(_, peer)| is_overdue(peer)).map(|(&id, _)| id)
     }
 
     /// Returns the factor by which checkpoints yield to the queues in front of the slowest peer.

@@ -24,7 +24,8 @@ pub use error::TransportError;
 pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use satellite::{
-    AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, Slots, Waiter, Waker,
+    AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, ProbeReply, ProbeResponder,
+    Prober, Slots, Waiter, Waker,
 };
 
 /// The number of variants of `zimra_protocol::Priority`.

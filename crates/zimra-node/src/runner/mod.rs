@@ -125,6 +125,7 @@ impl Runner {
         self.adopt_components(components);
         let mut utilization = self.reset_utilization();
         let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
+        let turn_clock = satellite.liveness.watch_thread();
         loop {
             if let Some(pressure) = self.poll_meter(&mut meter) {
                 stolen_share = pressure.stolen_share;
@@ -142,6 +143,7 @@ impl Runner {
                 utilization = self.reset_utilization();
             }
             let now = read_monotonic_clock();
+            turn_clock.record_turn_end(now);
             if !utilization.is_sample_due(now) {
                 continue;
             }

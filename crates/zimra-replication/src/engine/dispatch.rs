@@ -109,7 +109,7 @@ impl<M: StateMachine> Engine<M> {
             incarnation: sender.incarnation,
             sent_at,
             answered_at: context.now,
-            epoch: context.lease_grants.renew(sender, context.now + duration),
+            epoch: context.lease_grants.renew(config, context.now, sender, duration),
             grace_period_ms,
             disk: DiskStatus::new(context.is_disk_stalled(), context.disk.get_synced_number()),
             health: context.peers.local_health,

@@ -4,6 +4,7 @@ mod confirmation;
 mod dispatch;
 mod fixed_groups;
 mod prefetch;
+mod probes;
 mod recorded_position;
 mod turn;
 
@@ -50,6 +51,9 @@ pub struct Engine<M: StateMachine> {
     repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
+    /// The satellites whose liveness the driver has yet to probe.
+    probes: Vec<SatelliteId>,
+    next_log_probe_at: MonotonicTime,
 }
 
 impl<M: StateMachine> Engine<M> {
@@ -75,6 +79,8 @@ impl<M: StateMachine> Engine<M> {
             next_confirmation_request_at: None,
             repair: Repair::default(),
             was_paused: false,
+            probes: Vec::new(),
+            next_log_probe_at: now,
         };
         let mut payloads_by_group: BTreeMap<GroupId, Vec<Bytes>> = BTreeMap::new();
         for LogRecord { group, payload } in records {
@@ -374,7 +380,7 @@ impl<M: StateMachine> Engine<M> {
             // If every turn is late, time must pass for a failure to be detected at all.
             let pause = if is_repeated { gap - config.get_watchdog_interval() } else { gap };
             self.context.lease_grants.exclude_pause(pause, gap - config.get_pause_threshold());
-            self.context.disk.exclude_pause(pause);
+            self.context.disk.exclude_pause(now, pause);
         }
         self.context.now = self.context.now.max(now);
     }

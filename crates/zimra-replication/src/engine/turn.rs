@@ -19,6 +19,7 @@ impl<M: StateMachine> Engine<M> {
         self.set_time(now);
         let now = self.context.now;
         self.expire_grants();
+        self.probe_late_threads();
         let is_heartbeat_due = self.context.next_heartbeat_at <= now;
         let heartbeat_index = is_heartbeat_due.then(|| self.context.heartbeat_grid.get_index(now));
         if is_heartbeat_due {
@@ -64,15 +65,14 @@ impl<M: StateMachine> Engine<M> {
     /// Returns when [`Self::advance`] is next needed, which may be in the past.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let context = &self.context;
-        let grant_expiry = context.lease_grants.get_next_expiry();
-        let needs_watchdog = grant_expiry.is_some() || !context.disk.is_idle();
+        let grant_timeout = context.lease_grants.poll_timeout();
         let deadlines = [
             (!self.dirty_groups.is_empty()).then_some(context.now),
             (!context.peers.is_empty()).then_some(context.next_heartbeat_at),
             self.timers.first().map(|&(deadline, _)| deadline),
-            grant_expiry,
+            grant_timeout,
             self.next_confirmation_request_at,
-            needs_watchdog.then(|| context.now + context.config.get_watchdog_interval()),
+            (!context.disk.is_idle()).then(|| context.now + context.config.get_watchdog_interval()),
             context.checkpoint_sender.get_deadline(),
             context.checkpoint_writer.get_deadline(&context.disk),
         ];
@@ -132,6 +132,7 @@ impl<M: StateMachine> Engine<M> {
         for satellite in self.context.peers.list_timed_out(&self.context.config) {
             self.mark_unreachable(satellite);
         }
+        self.probes.extend(self.context.peers.list_overdue(&self.context.config));
         if self.context.is_disk_stalled() {
             self.wake_replicas(Replica::is_leader);
         }

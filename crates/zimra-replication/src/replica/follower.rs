@@ -53,8 +53,8 @@ impl<M: StateMachine> Replica<M> {
         term: Term,
         outcome: Result<Position, Rejection>,
     ) {
-        let epoch =
-            context.lease_grants.renew(leader, context.now + context.config.election_timeout);
+        let Context { config, now, lease_grants, .. } = context;
+        let epoch = lease_grants.renew(config, *now, leader, config.election_timeout);
         let response = AppendResponse { term, replica: self.member.replica, epoch, outcome };
         self.send_after_sync(
             context,

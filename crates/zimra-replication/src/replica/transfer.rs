@@ -100,11 +100,15 @@ impl<M: StateMachine> Replica<M> {
         self.announce_if_readable(context);
     }
 
-    /// Ends the grant to a successor that has sent no message.
+    /// Ends the grant to a successor that has sent no message, unless that may only be late.
     pub(super) fn advance_transfer(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
-        let RoleState::Transferring { expires_at, .. } = self.role else { return None };
+        let RoleState::Transferring { expires_at, successor, .. } = self.role else { return None };
         if context.now < expires_at {
             return Some(expires_at);
+        }
+        let peer = context.peers.get(successor);
+        if peer.is_some_and(|peer| peer.may_acknowledge_notice(&context.config, self.group)) {
+            return Some(context.next_heartbeat_at);
         }
         self.become_leaderless(context);
         None

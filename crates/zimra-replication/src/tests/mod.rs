@@ -8,6 +8,7 @@ mod forced_recovery;
 mod handoff;
 mod harness;
 mod model;
+mod probes;
 mod random;
 mod restart;
 mod retired_slots;

@@ -80,6 +80,10 @@ impl Host {
         self.threads.iter().map(|(id, thread)| (*id, thread.times))
     }
 
+    pub(super) fn is_runnable(&self, id: ThreadId) -> bool {
+        self.threads.get(&id).is_some_and(|thread| thread.is_runnable)
+    }
+
     pub(super) fn get_times(&self, id: ThreadId) -> Option<ThreadTimes> {
         self.threads.get(&id).map(|thread| thread.times)
     }

@@ -145,6 +145,11 @@ impl Cluster {
         usage
     }
 
+    pub(super) fn is_thread_runnable(&self, thread: ThreadId) -> bool {
+        let host = self.schedule.get_host(thread.0);
+        self.machines.as_ref().is_some_and(|machines| machines.hosts[host].is_runnable(thread))
+    }
+
     pub(super) fn get_cost_scale(&self) -> u32 {
         self.machines.as_ref().map_or(1, |machines| machines.size.cost_scale)
     }

@@ -10,6 +10,7 @@ mod host;
 mod log;
 mod machines;
 mod network;
+mod probes;
 mod process;
 mod queue;
 mod slots;
@@ -245,6 +246,7 @@ impl Cluster {
             Event::PeerFrame { from, to, priority, frame } => {
                 self.deliver_peer_frame(from, to, priority, frame)
             }
+            Event::ProbeReturned { from, to } => self.answer_probe(from, to),
             Event::ClientInput(address, input) => self.push_input(address, *input),
             Event::ServerFrame { connection, frame, .. } => {
                 self.ground.deliver_frame(connection, *frame);

@@ -95,7 +95,7 @@ impl Cluster {
         self.get_satellite(satellite).link_idle_at
     }
 
-    fn is_connected(&self, from: SatelliteId, to: SatelliteId) -> bool {
+    pub(super) fn is_connected(&self, from: SatelliteId, to: SatelliteId) -> bool {
         let is_open = |satellite, cutoff, peer| {
             self.satellites.get(&satellite).is_none_or(|state| {
                 !state.conditions.contains(cutoff)

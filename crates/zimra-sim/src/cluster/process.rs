@@ -13,6 +13,7 @@ use super::{Cluster, Condition, Satellite};
 
 pub(super) struct Process {
     pub(super) clock: MonotonicClock,
+    pub(super) started_at: Timestamp,
     pub(super) workers: BTreeMap<u8, Worker>,
     shared: SharedState,
 }
@@ -22,6 +23,7 @@ pub(super) struct Worker {
     /// Unused without machines.
     pub(super) thread: WorkerThread,
     pub(super) next_turn: Option<EventKey>,
+    pub(super) turn_ended_at: Timestamp,
     /// The last values of [`Input::Draining`] and [`Input::DiskFull`].
     pub(super) is_draining: bool,
     pub(super) is_disk_full: bool,
@@ -128,8 +130,8 @@ impl Cluster {
         let clock = MonotonicClock::new(&self.random, self.queue.now, max_drift_ppm);
         let store = self.satellites[&id].archive.store.clone();
         let shared = SharedState::in_memory(self.cipher.clone(), store);
-        let satellite = self.get_satellite(id);
-        satellite.process = Some(Process { clock, workers: BTreeMap::new(), shared });
+        let (started_at, satellite) = (self.queue.now, self.get_satellite(id));
+        satellite.process = Some(Process { clock, started_at, workers: BTreeMap::new(), shared });
         let groups = satellite.log.replay_records();
         tracing::info!(time = self.queue.now.0, satellite = id.0, groups = ?groups.keys(), "start");
         let layout = self.config.get_worker_layout();
@@ -176,6 +178,7 @@ impl Cluster {
                 core,
                 thread: WorkerThread::default(),
                 next_turn: None,
+                turn_ended_at: self.queue.now,
                 is_draining: false,
                 is_disk_full: false,
                 slot_digest: 0,
@@ -207,6 +210,7 @@ impl Cluster {
             Event::PeerFrame { from, to, .. } => {
                 *from == id && (to.satellite == id || self.random.draw_bool(loss_probability))
             }
+            Event::ProbeReturned { from, .. } => from.satellite == id,
             Event::ServerFrame { .. }
             | Event::ConditionEnded(_)
             | Event::Timer(_)

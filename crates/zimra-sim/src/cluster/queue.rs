@@ -20,6 +20,10 @@ pub(super) enum Event {
         priority: Priority,
         frame: Bytes,
     },
+    ProbeReturned {
+        from: WorkerAddress,
+        to: SatelliteId,
+    },
     ClientInput(WorkerAddress, Box<Input>),
     ServerFrame {
         from: SatelliteId,

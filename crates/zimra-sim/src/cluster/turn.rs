@@ -28,6 +28,7 @@ pub(super) struct TurnOutputs {
     admin_replies: Vec<(u64, Result<(), Error>)>,
     jobs: Vec<Job>,
     lease_events: Vec<LeaseEvent>,
+    probes: Vec<SatelliteId>,
 }
 
 impl Outputs for TurnOutputs {
@@ -52,6 +53,10 @@ impl Outputs for TurnOutputs {
     }
 
     fn prepare_connection(&mut self, _to: SatelliteId) {}
+
+    fn probe_satellite(&mut self, to: SatelliteId) {
+        self.probes.push(to);
+    }
 
     fn record_lease_event(&mut self, event: LeaseEvent) {
         self.lease_events.push(event);
@@ -88,6 +93,9 @@ impl Cluster {
     pub(super) fn carry_out_outputs(&mut self, address: WorkerAddress, outputs: TurnOutputs) {
         let (satellite, scale) = (address.satellite, self.get_cost_scale());
         let ground_writes = self.machines.is_some().then(|| list_ground_writes(&outputs));
+        let now = self.queue.now;
+        self.find_worker(address).into_iter().for_each(|worker| worker.turn_ended_at = now);
+        outputs.probes.into_iter().for_each(|to| self.send_probe(address, to));
         for (id, result) in outputs.admin_replies {
             let sender = self.admin_replies[id as usize].take();
             _ = sender.expect("a request has one reply").send(result);

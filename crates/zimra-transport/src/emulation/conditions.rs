@@ -91,9 +91,15 @@ impl Links {
         state.conditions = None;
     }
 
+    /// Returns whether either direction is cut off, or `None` if that would wait for the lock.
+    pub(crate) fn try_check_cutoff(&self, now: MonotonicTime) -> Option<bool> {
+        let is_cutoff = |it: &ActiveFault| matches!(it.fault, NetworkFault::Cutoff { .. });
+        Some(self.state.try_lock().ok()?.faults.iter().any(|it| is_cutoff(it) && now < it.end))
+    }
+
     /// Returns how long to hold `frame`, or `None` if it is lost. An inbound frame has already
     /// travelled its route, so only this satellite's own faults apply to it.
-    pub(super) fn compute_delay(
+    pub(crate) fn compute_delay(
         &self,
         now: Now,
         direction: Direction,

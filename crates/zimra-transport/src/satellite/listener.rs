@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,6 @@ use mio::{Events, Interest, Poll, Token};
 use super::network::{Network, create_socket};
 use super::stream::Stream;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Preamble, Service};
-use crate::resolver::resolve_host;
 
 const LISTENER_TOKEN: Token = Token(0);
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -50,18 +49,9 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Listens on the satellite's port: at its host's address if the host is an IP address or
-    /// `localhost`, and otherwise on all interfaces.
+    /// Listens on the satellite's port.
     pub fn bind(network: Arc<Network>) -> io::Result<Self> {
-        let (host, port) = network.cluster.get_address(&network.schedule, network.satellite);
-        // A machine's own name often resolves to loopback there, while other machines can reach it.
-        let is_exact = host == "localhost" || host.parse::<IpAddr>().is_ok();
-        let interface = match resolve_host(host)? {
-            address if is_exact => address,
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        let address = SocketAddr::new(interface, port);
+        let address = network.resolve_local_address()?;
         let socket = create_socket(address)?;
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;

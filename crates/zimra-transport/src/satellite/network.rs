@@ -1,7 +1,7 @@
 //! [`Network`]: what the threads of one satellite share for networking.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use zimra_protocol::SatelliteId;
 
 use super::Slots;
 use crate::emulation::Links;
-use crate::resolver::Resolver;
+use crate::resolver::{Resolver, resolve_host};
 use crate::tls::TlsConfig;
 use crate::{Credential, NetworkFault, read_clocks};
 
@@ -40,6 +40,7 @@ pub struct Network {
     pub(super) settings: SharedSettings,
     pub(super) slots: Slots,
     pub(super) tls: TlsConfig,
+    pub(super) id_key: Option<[u8; 16]>,
     pub(super) links: Option<Arc<Links>>,
     resolver: Resolver,
     descriptor_limit: u64,
@@ -63,6 +64,7 @@ impl Network {
             cluster,
             schedule,
             tls: credential.tls.clone(),
+            id_key: credential.get_id_key(),
             resolver: Resolver::default(),
             descriptor_limit: getrlimit(Resource::Nofile)
                 .current
@@ -94,10 +96,29 @@ impl Network {
         satellite != self.satellite && self.schedule.get_constellation().contains(satellite)
     }
 
+    /// Returns the satellite's port: at its host's address if the host is an IP address or
+    /// `localhost`, and otherwise on all interfaces.
+    pub(super) fn resolve_local_address(&self) -> io::Result<SocketAddr> {
+        let (host, port) = self.cluster.get_address(&self.schedule, self.satellite);
+        // A machine's own name often resolves to loopback there, while other machines can reach it.
+        let is_exact = host == "localhost" || host.parse::<IpAddr>().is_ok();
+        let interface = match resolve_host(host)? {
+            address if is_exact => address,
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        Ok(SocketAddr::new(interface, port))
+    }
+
+    /// Returns the cached address of `peer`, without blocking.
+    pub(super) fn get_peer_address(&self, peer: SatelliteId) -> io::Result<SocketAddr> {
+        let (host, port) = self.cluster.get_address(&self.schedule, peer);
+        Ok(SocketAddr::new(self.resolver.get_address(host)?, port))
+    }
+
     /// Starts a non-blocking connection attempt.
     pub(super) fn connect_socket(&self, peer: SatelliteId) -> io::Result<mio::net::TcpStream> {
-        let (host, port) = self.cluster.get_address(&self.schedule, peer);
-        let address = SocketAddr::new(self.resolver.get_address(host)?, port);
+        let address = self.get_peer_address(peer)?;
         let socket = create_socket(address)?;
         match socket.connect(&address.into()) {
             Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),

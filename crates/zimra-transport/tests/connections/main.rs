@@ -5,4 +5,5 @@ mod deferred_events;
 mod ground;
 mod harness;
 mod peers;
+mod probes;
 mod slots;

@@ -15,7 +15,7 @@ use super::command_log::build_command;
 use super::disk::SimulatedDisk;
 use super::{CommandLog, GROUP, from_ms};
 use crate::message::{GroupMessage, Message, decode_frame};
-use crate::{Config, Engine, Event, Placement, ProposalId, ProposeError};
+use crate::{Config, Engine, Event, Placement, ProbeAnswer, ProposalId, ProposeError};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Frame {
@@ -35,6 +35,9 @@ pub(crate) struct Node {
     pub(crate) engine: Option<Engine<CommandLog>>,
     pub(crate) disk: SimulatedDisk,
     pub(crate) paused_until: MonotonicTime,
+    /// Whether a pause of the node or its log is a wait for a core, so that probes get an answer.
+    pub(crate) is_starved: bool,
+    pub(crate) started_at: MonotonicTime,
     pub(crate) pending_proposals: BTreeSet<ProposalId>,
     /// Whether a read was refused at the holder, so that `Event::Readable` is owed.
     is_readable_owed: bool,
@@ -98,6 +101,8 @@ impl Cluster {
             engine: None,
             disk: SimulatedDisk::new(),
             paused_until: MonotonicTime(0),
+            is_starved: false,
+            started_at: MonotonicTime(0),
             pending_proposals: BTreeSet::new(),
             is_readable_owed: false,
             is_replica_tracked: false,
@@ -143,6 +148,7 @@ impl Cluster {
     }
 
     pub(crate) fn restart(&mut self, node: usize) {
+        self.nodes[node].started_at = self.now;
         self.crash(node);
         self.trace(|| format!("start {node} with {} operations", self.count_operations(node)));
         let records = self.nodes[node].disk.read_records();
@@ -287,6 +293,16 @@ impl Cluster {
                 Priority::Bulk => self.statistics.bulk_bytes += outgoing.frame.len(),
             }
             self.transmit(Frame { from: node, to: outgoing.to.0.into(), bytes: outgoing.frame });
+        }
+        while let Some(from) = engine.poll_probe() {
+            let (index, probed) = (usize::from(from.0), &self.nodes[usize::from(from.0)]);
+            let is_cut =
+                [(node, index), (index, node)].iter().any(|it| self.cut_links.contains(it));
+            if probed.is_starved && (index == node || probed.engine.is_some()) && !is_cut {
+                let is_local_starved = self.nodes[node].is_starved;
+                let answer = ProbeAnswer { from, started_at: probed.started_at, is_local_starved };
+                engine.handle_probe_answer(self.now, answer);
+            }
         }
         if let Some(state) = engine.get_state(GROUP) {
             self.checker.check_state(node, state);
