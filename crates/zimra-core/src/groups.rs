@@ -47,7 +47,7 @@ pub(crate) struct Groups {
     pub(crate) failovers: RefCell<Failovers>,
     pub(crate) is_draining: Cell<bool>,
     pub(crate) is_disk_full: Cell<bool>,
-    /// Until this time, a slow link or a shortage of CPU time keeps leases, replicas and clients away.
+    /// Until this time, a slow link or disk, or a shortage of CPU time, keeps leases, replicas and clients away.
     pub(crate) impairment_expiry: Cell<Option<MonotonicTime>>,
     /// Notified when the holder, readability or membership of any local replica changes.
     pub(crate) replica_changed: Event,

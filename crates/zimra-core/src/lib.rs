@@ -42,7 +42,7 @@ mod worker;
 
 pub use image::ReplicaImage;
 pub use ingress::admission::BURST_DURATION;
-pub use ingress::slowdown::{CpuPressure, Slowdown, SlowdownMeter, ThreadTimes};
+pub use ingress::slowdown::{Pressure, Slowdown, SlowdownMeter, ThreadTimes};
 pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
 pub use proposals::Round;

@@ -57,7 +57,7 @@ define_counters! {
     elections,
     /// Handoffs that had not happened one second after their scheduled time.
     late_handoffs,
-    /// Times that a worker gave up its leases for a slow link or a shortage of CPU time.
+    /// Times that a worker gave up its leases for a slow link, a slow disk or a shortage of CPU time.
     impairments,
     /// Answers to liveness probes that explained a silence by a shortage of CPU time.
     answered_probes,

@@ -28,13 +28,13 @@ use crate::host::WorkerHost;
 use crate::ingress::admission::MAX_STANDING_DELAY;
 use crate::ingress::clients::{Clients, RequestContext};
 use crate::ingress::scheduler::Scheduler;
-use crate::ingress::slowdown::{CpuPressure, Slowdown};
+use crate::ingress::slowdown::{Pressure, Slowdown};
 use crate::io::{Input, Job, Outputs};
 use crate::placement::creation::Creation;
+use crate::placement::impairment::{Impairment, PeerReport};
 use crate::placement::leases::Leases;
 use crate::placement::link_probes::{LinkProbes, SLOW_LINK_DURATION};
 use crate::placement::planner::Placer;
-use crate::placement::starvation::Starvation;
 use crate::proposals::Round;
 use crate::rpc::callee::Callee;
 use crate::rpc::caller::CallSender;
@@ -80,8 +80,8 @@ pub struct NodeCore {
     tasks: LocalPool,
     inputs: Vec<Input>,
     /// The sample that the next turn records.
-    cpu_pressure: Option<CpuPressure>,
-    starvation: Starvation,
+    pressure: Option<Pressure>,
+    impairment: Impairment,
     /// When the next turn is due without input.
     timeout: Option<MonotonicTime>,
 }
@@ -187,8 +187,8 @@ impl NodeCore {
             service,
             tasks,
             inputs: Vec::new(),
-            cpu_pressure: None,
-            starvation: Starvation::default(),
+            pressure: None,
+            impairment: Impairment::default(),
             timeout: Some(now.monotonic),
         })
     }
@@ -218,8 +218,8 @@ impl NodeCore {
     }
 
     /// Reports the pressure on the thread that runs this core.
-    pub fn set_cpu_pressure(&mut self, pressure: CpuPressure) {
-        self.cpu_pressure = Some(pressure);
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.pressure = Some(pressure);
     }
 
     /// Runs one turn: handles the queued input and the expired timers.
@@ -349,7 +349,7 @@ impl NodeCore {
         let timeouts = [
             engine.poll_timeout(),
             self.groups.impairment_expiry.get(),
-            self.starvation.get_probe_time(now),
+            self.impairment.get_wake_time(now),
             self.groups.proposals.borrow().get_round_deadline(now, &engine),
             self.scheduler.admission.borrow().poll_timeout(),
             self.sender.calls.borrow().poll_timeout(),
@@ -518,14 +518,24 @@ impl NodeCore {
         Ok(())
     }
 
-    /// Records the pending sample of the CPU pressure, and ends an impairment that has expired.
+    /// Records the pending sample of the pressure, and ends an impairment that has expired.
     fn update_impairment(&mut self, now: MonotonicTime) {
-        if let Some(pressure) = self.cpu_pressure.take() {
-            let peers = self.groups.engine.borrow_mut().list_peer_health(now);
-            if let Some(expiry) = self.starvation.record_sample(now, pressure, &peers) {
+        if let Some(pressure) = self.pressure.take() {
+            let Worker { schedule, address, .. } = &*self.worker;
+            let reports = self.groups.engine.borrow_mut().list_peer_health(now);
+            let peers = Vec::from_iter(reports.into_iter().map(|(satellite, health)| PeerReport {
+                health,
+                is_on_same_host: schedule.get_host(satellite)
+                    == schedule.get_host(address.satellite),
+            }));
+            if let Some(expiry) = self.impairment.record_sample(now, pressure, &peers) {
                 self.prolong_impairment(expiry);
             }
-            self.groups.engine.borrow_mut().set_health(self.starvation.get_health());
+            let mut engine = self.groups.engine.borrow_mut();
+            engine.set_health(self.impairment.get_health());
+            if self.impairment.is_measuring_disk {
+                engine.probe_disk(now);
+            }
         }
         if self.groups.impairment_expiry.get().is_some_and(|expiry| expiry <= now) {
             self.groups.impairment_expiry.set(None);
@@ -539,7 +549,7 @@ impl NodeCore {
         self.groups.impairment_expiry.set(previous_expiry.max(Some(expiry)));
         if previous_expiry.is_none() {
             self.worker.counters.impairments.increment();
-            tracing::warn!("giving up leases: the link is slow or CPU time is short");
+            tracing::warn!("giving up leases: the link or the disk is slow, or CPU time is short");
             self.update_replica_acceptance();
             self.clients.announce_impairment();
         }
@@ -582,7 +592,7 @@ unsafe impl Send for NodeCore {}
 // No type in the signature of a public method, or of a method of `Outputs`, can hold an `Rc`.
 const _: () = {
     const fn require_send<T: Send>() {}
-    require_send::<(CoreConfig, LogRecord, Input, CpuPressure, Slowdown, Round, ReplicaFilter)>();
+    require_send::<(CoreConfig, LogRecord, Input, Pressure, Slowdown, Round, ReplicaFilter)>();
     require_send::<(DecodeError, ReplicaStatus, GroupStatus, CellState)>();
     require_send::<(ServerFrame, crate::CachedPage, Error, LogOperation, Job, LeaseEvent)>();
 };

@@ -1,14 +1,17 @@
 //! The process's use of CPU, memory and disk.
 
 use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use rustix::process::getpriority_process;
+use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
 use zimra_core::ThreadTimes;
-use zimra_storage::ARCHIVE_DIRECTORY;
+use zimra_storage::{ARCHIVE_DIRECTORY, Wal, read_scheduler_times};
 
 use crate::memory;
 
@@ -68,10 +71,13 @@ fn measure_directory_bytes(directory: &Path) -> Option<u64> {
 }
 
 /// Returns the times of the calling thread, or `None` on a kernel without `CONFIG_SCHED_INFO`.
-pub(crate) fn read_thread_times(active: Duration) -> Option<ThreadTimes> {
-    let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut times = text.split(' ').map_while(|field| field.parse().ok()).map(Duration::from_nanos);
-    Some(ThreadTimes { running: times.next()?, waiting: times.next()?, active })
+pub(crate) fn read_thread_times(active: Duration, wal: &Wal) -> Option<ThreadTimes> {
+    let ((running, waiting), (sync_count, sync_time)) =
+        (read_scheduler_times()?, wal.get_sync_totals());
+    let mut hasher = DefaultHasher::new();
+    (sched_getaffinity(None).ok(), getpriority_process(None).ok()).hash(&mut hasher);
+    let run_queue_id = hasher.finish() as u16;
+    Some(ThreadTimes { running, waiting, active, run_queue_id, sync_count, sync_time })
 }
 
 #[cfg(test)]

@@ -7,12 +7,16 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{MonotonicTime, SatelliteId};
 
-/// How well a satellite is supplied with CPU time.
+/// How well a satellite is supplied with CPU time, and how fast its disk is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// The time for which it is denied a core, in percent of its time on a core.
     pub stall_percent: u16,
-    /// Whether it is denied a core most of the time, so that it asks for its peers' measurements.
+    /// The longest recent sync of its log, in milliseconds.
+    pub sync_delay_ms: u16,
+    /// Satellites of one host that have the same value wait in the same run queues.
+    pub run_queue_id: u16,
+    /// Whether it asks its peers to measure their stalls, because it may give up its leases.
     pub is_starved: bool,
 }
 
@@ -44,8 +48,11 @@ impl HealthTable {
     }
 
     /// Removes the reports that were received before `oldest_time`, and lists the others.
-    pub(crate) fn list_reports(&mut self, oldest_time: MonotonicTime) -> Vec<Health> {
+    pub(crate) fn list_reports(
+        &mut self,
+        oldest_time: MonotonicTime,
+    ) -> Vec<(SatelliteId, Health)> {
         self.0.retain(|_, (_, received_at)| *received_at >= oldest_time);
-        self.0.values().map(|&(health, _)| health).collect()
+        self.0.iter().map(|(&satellite, &(health, _))| (satellite, health)).collect()
     }
 }

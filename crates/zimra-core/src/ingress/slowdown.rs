@@ -4,7 +4,7 @@
 //! Their lags differ: a light thread is hardly late, although it takes the CPU time that a busy one
 //! lacks. They first batch more, which costs only latency, and then start less.
 //!
-//! [`CpuPressure`] also counts steal time. No thread gains that when another yields, so it is a reason
+//! [`Pressure`] also counts steal time. No thread gains that when another yields, so it is a reason
 //! to move load, not to refuse it.
 
 use std::mem;
@@ -30,18 +30,28 @@ pub struct ThreadTimes {
     /// The total time except the sleep that the thread asked for. It includes steal time, and the
     /// time by which sleeps ended late.
     pub active: Duration,
+    /// Threads of one host that have the same value wait in the same run queues.
+    pub run_queue_id: u16,
+    /// The number of syncs of the satellite's log.
+    pub sync_count: u64,
+    /// Their total duration, except the waits of the log's thread for a core.
+    pub sync_time: Duration,
 }
 
 /// For how long a thread was stalled in one interval: it had work, and no core. Its own load does
 /// not stall it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct CpuPressure {
+pub struct Pressure {
     /// The stalled time divided by the interval.
     pub stalled_share: f32,
     /// The part of `stalled_share` that was spent in no run queue.
     pub stolen_share: f32,
     /// The stalled time divided by the time on a core.
     pub stall_ratio: f32,
+    /// See [`ThreadTimes::run_queue_id`].
+    pub run_queue_id: u16,
+    /// The mean duration of the log's syncs, if any has ended.
+    pub sync_delay: Option<Duration>,
 }
 
 /// A thread's time on a core or in a run queue, divided by its time on a core.
@@ -72,7 +82,7 @@ impl Slowdown {
     }
 }
 
-/// Derives the [`Slowdown`] and the [`CpuPressure`] of one thread.
+/// Derives the [`Slowdown`] and the [`Pressure`] of one thread.
 #[derive(Default)]
 pub struct SlowdownMeter {
     next_sample_at: MonotonicTime,
@@ -90,7 +100,7 @@ impl SlowdownMeter {
         &mut self,
         now: MonotonicTime,
         read_times: impl FnOnce() -> Option<ThreadTimes>,
-    ) -> Option<(Slowdown, Option<CpuPressure>)> {
+    ) -> Option<(Slowdown, Option<Pressure>)> {
         if now < self.next_sample_at {
             return None;
         }
@@ -110,14 +120,17 @@ impl SlowdownMeter {
     }
 }
 
-fn measure_pressure(start: ThreadTimes, end: ThreadTimes, interval: Duration) -> CpuPressure {
+fn measure_pressure(start: ThreadTimes, end: ThreadTimes, interval: Duration) -> Pressure {
     let (running, waiting) = (end.running - start.running, end.waiting - start.waiting);
     // The wait in a run queue after input has ended a sleep is not part of `active`.
     let stalled = (end.active - start.active).saturating_sub(running).max(waiting);
-    CpuPressure {
+    Pressure {
         stalled_share: stalled.div_duration_f32(interval),
         stolen_share: (stalled - waiting).div_duration_f32(interval),
         stall_ratio: stalled.div_duration_f32(running.max(interval.mul_f32(MIN_RUNNING_SHARE))),
+        run_queue_id: end.run_queue_id,
+        sync_delay: (end.sync_time - start.sync_time)
+            .checked_div((end.sync_count - start.sync_count) as u32),
     }
 }
 
@@ -144,10 +157,15 @@ mod tests {
         let mut meter = SlowdownMeter::default();
         let samples = [1, 2].map(|count| {
             let active = SAMPLE_INTERVAL * count;
-            let times = ThreadTimes { running: active / 4, waiting: Duration::ZERO, active };
+            let times = ThreadTimes { running: active / 4, active, ..ThreadTimes::default() };
             meter.poll_sample(MonotonicTime(0) + active, || Some(times)).unwrap()
         });
-        let pressure = CpuPressure { stalled_share: 0.75, stolen_share: 0.75, stall_ratio: 3.0 };
+        let pressure = Pressure {
+            stalled_share: 0.75,
+            stolen_share: 0.75,
+            stall_ratio: 3.0,
+            ..Pressure::default()
+        };
         assert_eq!(samples, [(Slowdown(1.0), None), (Slowdown(1.0), Some(pressure))]);
     }
 

@@ -2,8 +2,8 @@
 
 pub(crate) mod creation;
 mod directory_planner;
+pub(crate) mod impairment;
 pub(crate) mod leases;
 pub(crate) mod link_probes;
 pub(crate) mod planner;
-pub(crate) mod starvation;
 pub(crate) mod witnesses;

@@ -19,7 +19,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use anyhow::{Context, Result};
-use zimra_core::{CpuPressure, SlowdownMeter};
+use zimra_core::{Pressure, SlowdownMeter};
 use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_transport::read_monotonic_clock;
 
@@ -161,14 +161,15 @@ impl Runner {
     }
 
     /// Passes a sample of `meter` to the pacer and the cores, if one is due. Returns its pressure.
-    fn poll_meter(&mut self, meter: &mut SlowdownMeter) -> Option<CpuPressure> {
+    fn poll_meter(&mut self, meter: &mut SlowdownMeter) -> Option<Pressure> {
         let now = read_monotonic_clock();
-        let read_times = || read_thread_times(self.event_loop.get_active_time(now));
+        let read_times =
+            || read_thread_times(self.event_loop.get_active_time(now), &self.satellite.wal);
         let (slowdown, pressure) = meter.poll_sample(now, read_times)?;
         self.event_loop.pacer.slowdown = slowdown;
         for worker in &mut self.components.workers {
             worker.core.set_slowdown(slowdown);
-            pressure.into_iter().for_each(|pressure| worker.core.set_cpu_pressure(pressure));
+            pressure.into_iter().for_each(|pressure| worker.core.set_pressure(pressure));
         }
         pressure
     }

@@ -158,7 +158,7 @@ impl EventLoop {
         if let Some((slowdown, pressure)) = self.meter.poll_sample(MonotonicTime(now.0), || times) {
             self.slowdown = slowdown;
             core.set_slowdown(slowdown);
-            pressure.into_iter().for_each(|pressure| core.set_cpu_pressure(pressure));
+            pressure.into_iter().for_each(|pressure| core.set_pressure(pressure));
         }
         let poll_interval = self.slowdown.stretch_interval(poll_interval);
         let mut reads = Reads::default();

@@ -8,14 +8,17 @@ mod loader;
 mod queue;
 mod replay;
 mod retention;
+mod sync_meter;
 mod verifier;
 mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 pub use replay::Replay;
+pub use sync_meter::read_scheduler_times;
 use zimra_protocol::{GroupId, Histogram, LogOperation, MemoryPart};
 
 pub use self::loader::WalLoader;
@@ -113,6 +116,11 @@ impl Wal {
     /// Returns the times from the first submission of each batch until the log's thread took it.
     pub fn get_lateness(&self) -> Histogram {
         self.queue.get_lateness()
+    }
+
+    /// Returns the number of syncs, and their total duration without waits for a core.
+    pub fn get_sync_totals(&self) -> (u64, Duration) {
+        (self.metrics.sync_count.load(Relaxed), self.metrics.sync_meter.get_disk_time())
     }
 
     /// Returns the log's metrics by name.

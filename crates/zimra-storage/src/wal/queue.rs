@@ -26,6 +26,8 @@ pub struct Submission {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Faults {
     sync_delay: Option<(Duration, Instant)>,
+    /// The part of `sync_delay` for which the current batch has waited.
+    pub(super) emulated_delay: Duration,
     pub(super) full_until: Option<Instant>,
     pub(super) has_lost_power: bool,
     pub(super) is_sync_failing: bool,
@@ -136,6 +138,7 @@ impl Queue {
         {
             state = self.has_work.wait_timeout(state, timeout).expect(NOT_POISONED).0;
         }
+        state.faults.emulated_delay = start.elapsed();
         state
     }
 

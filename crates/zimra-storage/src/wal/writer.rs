@@ -17,6 +17,7 @@ use zimra_protocol::GroupId;
 
 use super::queue::{Faults, Queue, Submission};
 use super::retention::{Entry, Retention};
+use super::sync_meter::SyncMeter;
 use super::verifier::Verifier;
 use super::{WalConfig, WalEvent};
 use crate::StorageError;
@@ -48,7 +49,8 @@ pub(super) fn compute_segment_limit(live_bytes: u64) -> u64 {
 
 #[derive(Default)]
 pub(super) struct Metrics {
-    sync_count: AtomicU64,
+    pub(super) sync_count: AtomicU64,
+    pub(super) sync_meter: SyncMeter,
     sync_time_us: AtomicU64,
     written_bytes: AtomicU64,
     checkpoint_request_count: AtomicU64,
@@ -222,6 +224,7 @@ impl Writer {
         }
         let start = Instant::now();
         self.write_batch()?;
+        self.metrics.sync_meter.record_sync(faults.emulated_delay + start.elapsed());
         self.metrics.sync_count.fetch_add(1, Relaxed);
         self.metrics.sync_time_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
         self.metrics.written_bytes.fetch_add(batch_bytes as u64, Relaxed);

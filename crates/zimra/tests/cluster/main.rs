@@ -12,6 +12,7 @@ mod handoffs;
 mod harness;
 mod http;
 mod identity;
+mod impairment;
 mod isolation;
 mod launcher;
 mod lost_voters;
