@@ -321,7 +321,8 @@ impl Runner {
         workers.iter_mut().for_each(Worker::flush_replies);
 
         let duration = read_monotonic_clock() - now.monotonic;
-        if duration > SLOW_TURN_DURATION {
+        // On a saturated machine, writing to a log that all satellites share blocks for seconds.
+        if duration > SLOW_TURN_DURATION.mul_f32(self.event_loop.pacer.slowdown.0) {
             tracing::warn!(duration_ms = duration.as_millis(), "slow turn");
         }
     }
