@@ -40,7 +40,7 @@ use crate::rpc::callee::Callee;
 use crate::rpc::caller::CallSender;
 use crate::rpc::handlers::Handlers;
 use crate::rpc::relay_routes::RelayRoutes;
-use crate::rpc::wire::PeerMessage;
+use crate::rpc::wire::{Holder, PeerMessage};
 use crate::status::Status;
 use crate::worker::Worker;
 
@@ -464,6 +464,10 @@ impl NodeCore {
                 }
                 PeerMessage::Reply { call_id, answer } => {
                     calls.borrow_mut().handle_answer(now, from, call_id, answer)
+                }
+                PeerMessage::Receipt { call_id, lease_number } => {
+                    let holder = Holder { satellite: from, lease_number };
+                    calls.borrow_mut().handle_receipt(&*self.sender, holder, call_id)
                 }
                 PeerMessage::Elected(target, holder) => {
                     calls.borrow_mut().handle_election(target, holder)

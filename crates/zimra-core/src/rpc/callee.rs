@@ -1,7 +1,8 @@
 //! [`Callee`]: the receiving side of calls: execute, forward, wait for a holder, or refuse.
 //!
 //! All attempts of a call that arrive while this worker has it share one task, so resending does not
-//! multiply the work of a slow holder. The task ends at the caller's deadline.
+//! multiply the work of a slow holder. The task ends at the caller's deadline. While it runs on the
+//! holder, receipts keep the caller from sending further attempts.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;
@@ -10,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkClass, WorkerAddress,
@@ -19,7 +21,7 @@ use zimra_service::{WorkerCall, WorkerReply};
 
 use crate::groups::Groups;
 use crate::ingress::scheduler::Scheduler;
-use crate::rpc::calls::{ATTEMPT_MARGIN, HOP_LIMIT};
+use crate::rpc::calls::{ATTEMPT_MARGIN, HOP_LIMIT, RECEIPT_INTERVAL};
 use crate::rpc::handlers::Handlers;
 use crate::rpc::outgoing::MAX_DEFERRAL;
 use crate::rpc::relay_routes::RelayRoutes;
@@ -84,9 +86,9 @@ impl Callee {
         }
         let (callee, deadline) = (self.clone(), self.compute_deadline(route.timeout_ms));
         self.worker.spawn_task(Box::pin(async move {
-            callee
-                .run_call(deadline, pin!(callee.route_call(caller, route, &body, deadline)))
-                .await;
+            let call = pin!(callee.route_call(caller, route, &body, deadline));
+            let receipts = pin!(callee.send_receipts(caller, route));
+            callee.run_call(deadline, select(call, receipts)).await;
             callee.executions.borrow_mut().remove(&caller);
         }));
     }
@@ -134,7 +136,7 @@ impl Callee {
         self.worker.get_time().monotonic + Duration::from_millis(timeout_ms.into())
     }
 
-    async fn run_call(&self, deadline: MonotonicTime, handler: impl Future<Output = ()> + Unpin) {
+    async fn run_call(&self, deadline: MonotonicTime, handler: impl Future + Unpin) {
         if self.worker.run_with_deadline(deadline, handler).await.is_none() {
             self.worker.counters.expired_calls.increment();
         }
@@ -228,6 +230,22 @@ impl Callee {
                     }
                 };
             break self.finish_call(caller, lease_number, result);
+        }
+    }
+
+    /// Tells `caller` that its call is running, for as long as this worker serves its target.
+    async fn send_receipts(&self, caller: Caller, route: Route) {
+        let mut delay = Duration::from_millis(route.receipt_delay_ms.into());
+        loop {
+            self.worker.timers.sleep_until(self.worker.get_time().monotonic + delay).await;
+            delay = RECEIPT_INTERVAL;
+            if let Resolution::Local(lease_number) =
+                self.groups.resolve_target(route.target, route.lease_number)
+                && matches!(self.executions.borrow().get(&caller), Some(Execution::Running(_)))
+            {
+                let receipt = PeerMessage::Receipt { call_id: caller.call_id, lease_number };
+                RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &receipt);
+            }
         }
     }
 

@@ -27,6 +27,11 @@ pub(crate) enum PeerMessage<'a> {
         call_id: u64,
         answer: Answer,
     },
+    /// The sender serves the target of a call under the given lease, and is still working on the call.
+    Receipt {
+        call_id: u64,
+        lease_number: LeaseNumber,
+    },
     /// The satellites that the sender calls, which its successor will therefore call too.
     ExpectedPeers(Vec<SatelliteId>),
     /// A copy of the [`Self::HolderCall`] that was sent to the given satellite.
@@ -137,6 +142,8 @@ pub(crate) struct Route {
     pub(crate) hop_limit: u8,
     /// The time that is left until the caller's deadline.
     pub(crate) timeout_ms: u32,
+    /// The time after which the caller needs a [`PeerMessage::Receipt`].
+    pub(crate) receipt_delay_ms: u32,
     /// Whether a worker without a replica starts an attempt to create the cell.
     pub(crate) creates_cell: bool,
     pub(crate) class: WorkClass,

@@ -4,8 +4,8 @@
 //! deadline passes. That is safe because every handler is idempotent. It cannot feed an overload:
 //!
 //! - Every attempt carries the time that is left, and the callee drops it then.
-//! - A callee joins the attempts of a call, so one that is merely slow gets them all, and no other
-//!   satellite is involved.
+//! - A holder sends a receipt for a call that takes long, and gets no further attempt of it. Nor does one
+//!   that is still answering earlier calls. So only a loss or a failure causes a repeat, and load does not.
 //! - Repeats and hedges come from one budget, which answers refill.
 //!
 //! A holder does not store every refusal, so a delayed attempt could still succeed after one. Such a
@@ -41,6 +41,8 @@ use crate::rpc::wire::{
 /// How long an attempt may take beyond its round trip and its handler. It outlasts the 200 ms in
 /// which routers detour around a failure, so that one outage cannot drop two attempts.
 pub(crate) const ATTEMPT_MARGIN: Duration = Duration::from_millis(220);
+/// The time between the receipts of one call. The first follows its handler's time by half a margin.
+pub(crate) const RECEIPT_INTERVAL: Duration = ATTEMPT_MARGIN.saturating_mul(2);
 /// The delay after `NotHolder` grows by this with every failed attempt, up to `ATTEMPT_MARGIN`.
 const MISROUTE_BACKOFF_STEP: Duration = Duration::from_millis(10);
 pub(crate) const HOP_LIMIT: u8 = 3;
@@ -83,8 +85,6 @@ struct Call<T> {
     wake_at: MonotonicTime,
     /// The destination of the newest attempt and its time, until it has failed.
     attempt: Option<(Holder, MonotonicTime)>,
-    /// Until this time, a callee that answers other calls gets no further attempt.
-    repeat_at: MonotonicTime,
     attempt_count: u8,
     /// Where and when each attempt was sent.
     attempt_times: SmallVec<[(Holder, MonotonicTime); 2]>,
@@ -121,6 +121,8 @@ pub(crate) struct Calls<T> {
     elections: FxHashMap<Target, Holder>,
     /// By host index, when one of its satellites last answered a call that was sent to no other.
     host_answer_times: FxHashMap<usize, MonotonicTime>,
+    /// When the newest attempt was sent that each satellite has answered or sent a receipt for.
+    received_attempt_times: FxHashMap<SatelliteId, MonotonicTime>,
     results: Vec<(T, Result<Reply, Error>)>,
     pub(crate) statistics: Statistics,
 }
@@ -146,6 +148,7 @@ impl<T> Calls<T> {
             timers: BTreeSet::new(),
             elections: FxHashMap::default(),
             host_answer_times: FxHashMap::default(),
+            received_attempt_times: FxHashMap::default(),
             results: Vec::new(),
             statistics: Statistics::default(),
         }
@@ -164,7 +167,6 @@ impl<T> Calls<T> {
             request,
             receiver,
             attempt: None,
-            repeat_at: MonotonicTime::default(),
             attempt_count: 0,
             attempt_times: SmallVec::new(),
             open_attempt_count: 0,
@@ -223,6 +225,7 @@ impl<T> Calls<T> {
         }
         let Some(mut call) = self.remove_call(id) else { return };
         let Answer { lease_number, attempts, result } = answer;
+        self.record_arrival(&call, from);
         if call.attempt_times.iter().all(|(to, _)| to.satellite == from) {
             self.host_answer_times.insert(self.schedule.get_host(from), now);
         }
@@ -275,6 +278,29 @@ impl<T> Calls<T> {
             }
             Some(error) => self.results.push((call.receiver, Err(error))),
             None => self.insert_call(id, call),
+        }
+    }
+
+    /// Lets the call `id` wait for `holder`, which is working on it.
+    pub(crate) fn handle_receipt(&mut self, context: &impl Context, holder: Holder, id: u64) {
+        let Some(mut call) = self.remove_call(id) else { return };
+        self.record_arrival(&call, holder.satellite);
+        if holder.lease_number >= call.highest_lease_number {
+            let now = context.get_time().monotonic;
+            call.attempt = Some((holder, now));
+            call.highest_lease_number = holder.lease_number;
+            call.wake_at = now + RECEIPT_INTERVAL + compute_margin(context) - ATTEMPT_MARGIN / 2;
+        }
+        self.insert_call(id, call);
+    }
+
+    /// Records that an attempt of `call` has reached `satellite`.
+    fn record_arrival(&mut self, call: &Call<T>, satellite: SatelliteId) {
+        if let Some(&(_, sent_at)) =
+            call.attempt_times.iter().find(|it| it.0.satellite == satellite)
+        {
+            let time = self.received_attempt_times.entry(satellite).or_default();
+            *time = sent_at.max(*time);
         }
     }
 
@@ -387,8 +413,8 @@ impl<T> Calls<T> {
         }
     }
 
-    /// A callee that answers other calls is slow, or has lost only this attempt. So it gets the next
-    /// one too, with twice the time, for as long as it answers. A callee that cannot find the holder says so.
+    /// A callee that answers other calls has lost this attempt if it has received a later one, and is
+    /// behind with its input otherwise. A callee that cannot find the holder says so.
     fn handle_timeout(
         &mut self,
         context: &impl Context,
@@ -397,34 +423,24 @@ impl<T> Calls<T> {
         target: Target,
     ) {
         let now = context.get_time().monotonic;
-        let peers = &self.router.peers;
-        if let Some((holder, _)) = call.attempt.filter(|_| now < call.repeat_at)
-            && peers.has_replied_since(holder.satellite, now - compute_margin(context))
-        {
-            call.wake_at = call.repeat_at.min(now + compute_margin(context));
-            return;
-        }
-        if let Some((holder, sent_at)) = call.attempt.take() {
-            let satellite = holder.satellite;
-            self.router.peers.record_timeout(now, satellite, sent_at);
-            let is_answering =
-                self.router.peers.has_replied_since(satellite, now - compute_margin(context) / 2);
+        if let Some((holder, sent_at)) = call.attempt {
+            let (satellite, margin) = (holder.satellite, compute_margin(context));
+            let is_answering = self.router.peers.has_replied_since(satellite, now - margin / 2);
+            let is_lost = self.received_attempt_times.get(&satellite) > Some(&sent_at);
             // A route outage silences the right satellite too, and the next guess may be its cause.
             let is_first_guess = call.attempt_count == 1
                 && matches!(context.resolve_target(target, 0), Resolution::Absent);
-            if (is_answering || is_first_guess) && self.take_token(now, call.request.traits) {
+            call.wake_at = now + margin / 2;
+            if (if is_answering { is_lost } else { is_first_guess })
+                && self.take_token(now, call.request.traits)
+            {
                 self.send_attempt(context, id, call, target, holder);
             }
             if is_answering {
-                call.attempt = Some((holder, now));
-                call.repeat_at = now
-                    + 2 * (now - sent_at)
-                        .saturating_sub(call.request.handler_time)
-                        .max(ATTEMPT_MARGIN);
-                call.wake_at = call.repeat_at.min(now + compute_margin(context));
                 return;
             }
-            call.failure_count += 1;
+            self.router.peers.record_timeout(now, satellite, sent_at);
+            (call.attempt, call.failure_count) = (None, call.failure_count + 1);
         }
         self.try_next(context, id, call, target);
     }
@@ -487,7 +503,6 @@ impl<T> Calls<T> {
         call.open_attempt_count = call.open_attempt_count.saturating_add(1);
         call.highest_lease_number = call.highest_lease_number.max(holder.lease_number);
         call.wake_at = now + round_trip + handler_time + compute_margin(context);
-        call.repeat_at = now;
 
         let caller = Caller { address: self.address, call_id, priority };
         let route = Route {
@@ -495,6 +510,7 @@ impl<T> Calls<T> {
             lease_number: holder.lease_number,
             hop_limit: HOP_LIMIT,
             timeout_ms: get_remaining_ms(context, deadline),
+            receipt_delay_ms: (handler_time + ATTEMPT_MARGIN / 2).as_millis() as u32,
             creates_cell: traits.creates_cell,
             class: traits.request_class.unwrap_or(WorkClass::Admitted),
             attempts: Attempts::from_number(call.attempt_count),

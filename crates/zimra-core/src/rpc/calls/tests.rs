@@ -174,23 +174,40 @@ fn silent_owner_is_tried_again_after_a_route_outage_and_so_is_a_follower() {
 }
 
 #[test]
-fn slow_owner_that_answers_other_calls_gets_the_repeat_alone() {
-    let mut fixture = Fixture::new(Location::LAGOS);
-    (0..2).for_each(|_| _ = fixture.start_call(true));
-    fixture.run_until(START.monotonic + Duration::from_millis(200));
-    assert_eq!(fixture.answer_attempts(&[0], Ok(())), Some(Ok(())));
-    fixture.run_to_timeout();
-    assert_eq!(fixture.list_destinations(), [fixture.voters[0]; 3]);
-    let end = START.monotonic + 3 * ATTEMPT_MARGIN;
-    while let Some(time) = fixture.calls.poll_timeout().filter(|time| *time <= end) {
-        fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
-        fixture.run_until(time);
+fn owner_that_answers_other_calls_gets_a_repeat_only_if_it_has_received_a_later_one() {
+    for (answered_index, expected_count) in [(0, 2), (1, 3)] {
+        let mut fixture = Fixture::new(Location::LAGOS);
+        for time_ms in [1, 200] {
+            fixture.start_call(true);
+            fixture.run_until(START.monotonic + Duration::from_millis(time_ms));
+        }
+        assert_eq!(fixture.answer_attempts(&[answered_index], Ok(())), Some(Ok(())));
+        while let Some(time) = fixture.calls.poll_timeout() {
+            fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+            fixture.run_until(time);
+        }
+        assert_eq!(fixture.list_destinations(), vec![fixture.voters[0]; expected_count]);
     }
-    assert_eq!(fixture.list_destinations().len(), 3);
 }
 
 #[test]
-fn owner_that_stops_answering_is_left_before_its_doubled_timeout() {
+fn call_waits_while_its_holder_sends_receipts_and_leaves_it_when_they_end() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let id = fixture.start_call(true);
+    let holder = Holder { lease_number: 1, satellite: fixture.voters[0] };
+    let delay_ms = fixture.context.attempts.borrow()[0].route.receipt_delay_ms;
+    let first_receipt_at = START.monotonic + Duration::from_millis(delay_ms.into());
+    for index in 0..3 {
+        fixture.run_until(first_receipt_at + index * RECEIPT_INTERVAL + ATTEMPT_MARGIN / 4);
+        fixture.calls.handle_receipt(&fixture.context, holder, id);
+    }
+    assert_eq!(fixture.list_destinations(), [holder.satellite]);
+    fixture.run_to_timeout();
+    assert!(fixture.list_destinations().contains(&fixture.voters[1]));
+}
+
+#[test]
+fn owner_that_stops_answering_is_left() {
     let mut fixture = Fixture::new(Location::LAGOS);
     fixture.start_call(true);
     for time_ms in (0..1200).step_by(10) {
@@ -204,15 +221,16 @@ fn owner_that_stops_answering_is_left_before_its_doubled_timeout() {
 }
 
 #[test]
-fn repeats_of_a_long_poll_on_a_slow_owner_stay_apart() {
+fn repeats_of_a_lost_long_poll_stay_apart() {
     let mut fixture = Fixture::new(Location::LAGOS);
     fixture.start_long_call(false, Duration::from_secs(1));
     while let Some(time) = fixture.calls.poll_timeout() {
         fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+        fixture.calls.received_attempt_times.insert(fixture.voters[0], time);
         fixture.run_until(time);
     }
     let attempts = fixture.context.attempts.borrow();
-    assert!(attempts.len() > 3);
+    assert!(attempts.len() > 2);
     assert!(attempts.windows(2).all(|pair| pair[1].time_ms - pair[0].time_ms >= 440));
 }
 
