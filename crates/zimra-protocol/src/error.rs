@@ -102,6 +102,9 @@ pub struct Error {
     pub retry_after_ms: u32,
     /// Whether no other attempt of the write has been or will be accepted.
     pub is_final: bool,
+    /// Whether the satellite has no room for more work of this kind, whichever account asks. Any other
+    /// refusal for load concerns only the request's own account or its far cell.
+    pub is_shed: bool,
     /// The key of the write that failed, which makes its repeat safe. Only the Rust client sets it.
     #[serde(skip)]
     pub idempotency_key: Option<Box<IdempotencyKey>>,
@@ -118,8 +121,16 @@ impl Error {
             code,
             InvalidRequest | TooLarge | OutsideCoverage | HandleTaken | IdempotencyConflict
         );
-        let detail = detail.into();
-        Self { code, detail, field: None, retry_after_ms: 0, is_final, idempotency_key: None }
+        let (detail, is_shed) = (detail.into(), false);
+        Self {
+            code,
+            detail,
+            field: None,
+            retry_after_ms: 0,
+            is_final,
+            is_shed,
+            idempotency_key: None,
+        }
     }
 
     /// Marks a refusal that its cell has stored, or whose cause is permanent. A token is checked before
@@ -129,6 +140,11 @@ impl Error {
         let is_final = !self.code.is_retryable()
             && !matches!(self.code, Internal | Unauthenticated | Suspended);
         Self { is_final, ..self }
+    }
+
+    /// Marks a refusal that the load of the whole satellite has caused.
+    pub fn into_shed(self) -> Self {
+        Self { is_shed: true, ..self }
     }
 
     /// Names the field that caused the error.

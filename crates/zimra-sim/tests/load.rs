@@ -35,7 +35,7 @@ fn busy_owner_loses_power_and_no_write_fails() {
 }
 
 #[test]
-#[should_panic(expected = "failed writes")]
+#[should_panic(expected = "owner-power-loss")]
 fn owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails() {
     let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
     for seed in 0..8 {
@@ -63,15 +63,6 @@ fn host_that_loses_most_of_its_cores_holds_no_election_and_recovers() {
 
 #[test]
 fn starved_owner_gives_its_load_to_other_satellites() {
-    let load = simulate_load(LoadScenario::CpuThrottle, 1, LoadOptions::default());
-    let is_time_limit = |it: &String| it.starts_with("P5 ") || it.starts_with("the history has");
-    assert!(load.report.violations.iter().all(is_time_limit), "{load}");
-    assert!(load.report.statistics.read_back_write_count > 1000);
-}
-
-#[test]
-#[should_panic(expected = "the history has")]
-fn starved_owner_keeps_the_time_limits() {
     assert_seed_passes(LoadScenario::CpuThrottle, 1);
 }
 

@@ -4,16 +4,16 @@
 //! satellite affects only latency, and a wrong suspicion costs a hop, never a wrong answer.
 //!
 //! [`Router`] chooses satellites, [`Pool`] tracks the connections to them, and [`Requests`] and
-//! [`Streams`] retry the application's work over both.
+//! [`Streams`] retry the application's work over both. [`Credit`] limits what an overload costs.
 
 mod backoff;
+mod credit;
 mod page_limits;
 mod pool;
-mod read_window;
 mod request;
 mod requests;
+mod round_trip;
 mod router;
-mod slow_uplink;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -29,17 +29,17 @@ use zimra_orbit::{Location, Schedule};
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
 
+use self::credit::Credit;
 use self::page_limits::PageLimits;
 use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
-use self::slow_uplink::SlowUplink;
 use self::streams::Streams;
 use crate::event_buffer::{BatchSender, EventBatch};
 use crate::status::{RetryTrace, SharedStatus};
 
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
-/// Timers are found by scanning all requests or streams, at most this often.
+/// The timers of requests and streams run at most this often.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest pause in connecting after every visible satellite has failed.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
@@ -106,10 +106,8 @@ struct Context<N> {
     router: Router,
     pool: Pool<N>,
     rng: SmallRng,
-    retry_budget: backoff::RetryBudget,
-    batching: backoff::Batching,
+    credit: Credit,
     page_limits: PageLimits,
-    uplink: SlowUplink,
     status: SharedStatus,
     last_frame_id: u64,
     /// Requests that are late before this time rely on the last probe.
@@ -150,7 +148,16 @@ impl<N: Network> Context<N> {
     }
 
     fn is_stalled(&self, satellite: SatelliteId, work: Work) -> bool {
-        self.pool.get_idle_time(satellite, work, self.now.monotonic) >= pool::STALL_THRESHOLD
+        let threshold = self.pool.get_estimator(satellite).get_response_timeout();
+        self.pool.get_idle_time(satellite, work, self.now.monotonic)
+            >= threshold.max(pool::STALL_THRESHOLD)
+    }
+
+    /// Keeps measuring the link while input from `satellite` queues on it.
+    fn check_link(&mut self, satellite: SatelliteId) {
+        if self.pool.get_estimator(satellite).is_link_congested() {
+            self.pool.send_ping(satellite, self.now.monotonic);
+        }
     }
 
     /// Returns false, and starts to connect, if the connection is not established.
@@ -160,7 +167,8 @@ impl<N: Network> Context<N> {
 
     fn probe_stalled_satellite(&mut self, satellite: SatelliteId, token: Token) {
         if self.now.monotonic >= self.next_probe_at && self.try_send_probe(satellite, token) {
-            self.next_probe_at = self.now.monotonic + request::PROBE_TIMEOUT;
+            self.pool.send_ping(satellite, self.now.monotonic);
+            self.next_probe_at = self.now.monotonic + round_trip::MIN_RESPONSE_TIMEOUT;
         }
     }
 
@@ -197,10 +205,8 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             router,
             pool,
             rng,
-            retry_budget: Default::default(),
-            batching: Default::default(),
+            credit: Credit::default(),
             page_limits: Default::default(),
-            uplink: Default::default(),
             status,
             last_frame_id: 0,
             next_probe_at: now.monotonic,
@@ -278,31 +284,21 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
 
     /// Handles the arrival of a further part of a frame, behind which all others wait.
     pub fn handle_partial_reply(&mut self, satellite: SatelliteId, buffered_bytes: usize) {
-        self.context.pool.record_partial_reply(
-            satellite,
-            buffered_bytes,
-            self.context.now.monotonic,
-        );
+        let context = &mut self.context;
+        context.pool.record_partial_reply(satellite, buffered_bytes, context.now.monotonic);
+        context.check_link(satellite);
     }
 
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
+        context.check_link(satellite);
         let is_link_slow = context.pool.update_slow_link(satellite, &frame, context.now.monotonic);
         if pool::is_proof_of_requests(&frame) && !is_link_slow {
             context.router.remove_suspect(satellite);
         }
         match frame {
             ServerFrame::Response { id, result } => {
-                if result.is_ok() {
-                    context.retry_budget.record_success();
-                }
-                let now = context.now.monotonic;
-                let round_trip = context.pool.get_round_trip(satellite);
-                let window = &mut context.pool.read_window;
-                if window.record_response(satellite, id, result.is_ok(), round_trip, now) {
-                    context.try_send(satellite, &ClientFrame::Ping);
-                }
                 self.requests.handle_response(satellite, id, result, context);
             }
             ServerFrame::Events { id, events, cursor, account_id } => {
@@ -314,10 +310,7 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             ServerFrame::AcknowledgementRequest => {
                 context.try_send(satellite, &ClientFrame::Acknowledge);
             }
-            ServerFrame::Pong => {
-                context.pool.read_window.record_pong(satellite, context.now.monotonic)
-            }
-            ServerFrame::Serving => {}
+            ServerFrame::Pong | ServerFrame::Serving => {}
             ServerFrame::SlowLink => context.suspect_satellite(satellite),
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
             ServerFrame::LeaseReleased => {

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, MonotonicTime, SatelliteId};
 
-use super::read_window::ReadWindow;
+use super::round_trip::{MIN_RESPONSE_TIMEOUT, RoundTripEstimator};
 use super::{NEVER, Network};
 use crate::status::SharedStatus;
 
@@ -19,7 +19,7 @@ const STREAM_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for a connection on which nothing waits.
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(15);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The timeout of a connection with only streams. Twice its last round trip is added, so a satellite
+/// The timeout of a connection with only streams. Twice its round trip is added, so a satellite
 /// that is far or slow has as much time as on any other connection.
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(750);
 /// Keeps an unused connection for the next hedge or probe, which saves a handshake.
@@ -49,7 +49,6 @@ enum State {
         received_at: MonotonicTime,
     },
     AwaitingPong {
-        sent_at: MonotonicTime,
         deadline: MonotonicTime,
     },
 }
@@ -69,8 +68,7 @@ struct Connection {
     outstanding_count: usize,
     /// The requests among them.
     request_count: usize,
-    /// That of the last ping or the handshake.
-    round_trip: Duration,
+    estimator: RoundTripEstimator,
     is_link_slow: bool,
     /// When the first part of the reply that is still incomplete arrived.
     partial_reply_start: Option<MonotonicTime>,
@@ -100,7 +98,7 @@ impl Connection {
     fn get_timeout(&self, connect_at: MonotonicTime) -> MonotonicTime {
         match self.state {
             State::Requested => connect_at,
-            State::Connecting { deadline } | State::AwaitingPong { deadline, .. } => deadline,
+            State::Connecting { deadline } | State::AwaitingPong { deadline } => deadline,
             State::Established { received_at } if self.outstanding_count == 0 => {
                 received_at + IDLE_PING_INTERVAL
             }
@@ -116,11 +114,12 @@ impl Connection {
     }
 
     fn compute_ping_timeout(&self, now: MonotonicTime) -> Duration {
+        let round_trips = 2 * self.estimator.get_round_trip();
         if !self.has_only_streams() {
-            return PING_TIMEOUT;
+            return PING_TIMEOUT + round_trips;
         }
         let announced_overload = self.succeeded_at.map_or(Duration::ZERO, |time| time - now);
-        (MIN_PING_TIMEOUT + 2 * self.round_trip + announced_overload)
+        (MIN_PING_TIMEOUT + round_trips + announced_overload)
             .min(ACTIVE_PING_INTERVAL + PING_TIMEOUT - STREAM_PING_INTERVAL)
     }
 
@@ -144,18 +143,11 @@ pub(super) struct Pool<N> {
     connections: SmallVec<[Connection; 2]>,
     /// No connection is opened before this time.
     connect_at: MonotonicTime,
-    pub(super) read_window: ReadWindow,
 }
 
 impl<N: Network> Pool<N> {
     pub(super) fn new(network: N, status: SharedStatus) -> Self {
-        Self {
-            network,
-            status,
-            connections: SmallVec::new(),
-            connect_at: MonotonicTime(0),
-            read_window: ReadWindow::default(),
-        }
+        Self { network, status, connections: SmallVec::new(), connect_at: MonotonicTime(0) }
     }
 
     pub(super) fn get_network(&mut self) -> &mut N {
@@ -211,7 +203,12 @@ impl<N: Network> Pool<N> {
             | ClientFrame::AddCredit { .. }
             | ClientFrame::Acknowledge => {}
         }
+        // Only further samples lower a raised timeout.
+        let is_slow = connection.estimator.get_response_timeout() > MIN_RESPONSE_TIMEOUT;
         self.network.send_frame(satellite, frame);
+        if is_slow {
+            self.send_ping(satellite, now);
+        }
         true
     }
 
@@ -219,7 +216,7 @@ impl<N: Network> Pool<N> {
         let connection = self.request_connection(satellite, now);
         if let State::Connecting { deadline } = connection.state {
             let duration = CONNECT_TIMEOUT.saturating_sub(deadline - now);
-            connection.round_trip = duration;
+            connection.estimator = RoundTripEstimator::from_handshake(duration);
             connection.stall_ends_at = now + duration.saturating_sub(STALL_THRESHOLD);
         }
         connection.state = State::Established { received_at: now };
@@ -235,9 +232,7 @@ impl<N: Network> Pool<N> {
         now: MonotonicTime,
     ) {
         let connection = self.request_connection(satellite, now);
-        if let State::AwaitingPong { sent_at, .. } = connection.state {
-            connection.round_trip = now - sent_at;
-        }
+        connection.estimator.record_input(Some(frame), now);
         connection.state = State::Established { received_at: now };
         connection.partial_reply_start = None;
         let proof_end = now + get_announced_overload(frame);
@@ -268,7 +263,7 @@ impl<N: Network> Pool<N> {
         connection.is_link_slow
     }
 
-    /// Each part of a frame counts as a pong. The answer to a probe cannot pass a slow frame, so its parts
+    /// Each part of a frame shows that its satellite is alive. The answer to a probe cannot pass a slow frame, so its parts
     /// count as that too.
     pub(super) fn record_partial_reply(
         &mut self,
@@ -276,16 +271,13 @@ impl<N: Network> Pool<N> {
         buffered_bytes: usize,
         now: MonotonicTime,
     ) {
-        let start = self.request_connection(satellite, now).partial_reply_start.unwrap_or(now);
-        let is_slow = now - start >= SLOW_FRAME_THRESHOLD;
-        self.record_frame(
-            satellite,
-            &if is_slow { ServerFrame::Serving } else { ServerFrame::Pong },
-            now,
-        );
         let connection = self.request_connection(satellite, now);
-        connection.partial_reply_start = Some(start);
-        if is_slow {
+        connection.estimator.record_input(None, now);
+        connection.state = State::Established { received_at: now };
+        let start = *connection.partial_reply_start.get_or_insert(now);
+        if now - start >= SLOW_FRAME_THRESHOLD {
+            connection.responded_at = connection.responded_at.max(Some(now));
+            connection.succeeded_at = connection.succeeded_at.max(Some(now));
             let bytes_per_second = buffered_bytes as f64 / (now - start).as_secs_f64();
             connection.last_slow_part = Some(SlowPart { received_at: now, bytes_per_second });
         }
@@ -302,14 +294,22 @@ impl<N: Network> Pool<N> {
         (now - part.received_at < STALL_THRESHOLD).then_some(part.bytes_per_second)
     }
 
-    pub(super) fn get_round_trip(&self, satellite: SatelliteId) -> Duration {
-        let connection = self.connections.iter().find(|it| it.satellite == satellite);
-        connection.map_or(Duration::ZERO, |it| it.round_trip)
+    pub(super) fn get_estimator(&self, satellite: SatelliteId) -> RoundTripEstimator {
+        self.find_index(satellite).map(|it| self.connections[it].estimator).unwrap_or_default()
+    }
+
+    /// Measures the round trip to `satellite`, if it is connected and a ping is due.
+    pub(super) fn send_ping(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+        if let Some(connection) = self.connections.iter_mut().find(|it| it.satellite == satellite)
+            && connection.is_established()
+            && connection.estimator.try_start_ping(now)
+        {
+            self.network.send_frame(satellite, &ClientFrame::Ping);
+        }
     }
 
     pub(super) fn remove_connection(&mut self, satellite: SatelliteId) {
         self.connections.retain(|connection| connection.satellite != satellite);
-        self.read_window.remove_connection(satellite);
         self.network.close_connection(satellite);
         self.status.lock().is_connected = self.connections.iter().any(Connection::is_established);
     }
@@ -325,7 +325,7 @@ impl<N: Network> Pool<N> {
     pub(super) fn find_unresponsive(&self, now: MonotonicTime) -> Option<SatelliteId> {
         self.connections.iter().find_map(|connection| match connection.state {
             _ if connection.is_unresponsive => Some(connection.satellite),
-            State::Connecting { deadline } | State::AwaitingPong { deadline, .. } => {
+            State::Connecting { deadline } | State::AwaitingPong { deadline } => {
                 (now >= deadline).then_some(connection.satellite)
             }
             State::Requested | State::Established { .. } => None,
@@ -356,9 +356,11 @@ impl<N: Network> Pool<N> {
                     connection.state = State::Connecting { deadline: now + CONNECT_TIMEOUT };
                 }
                 State::Established { .. } if is_due => {
-                    self.network.send_frame(connection.satellite, &ClientFrame::Ping);
+                    if connection.estimator.try_start_ping(now) {
+                        self.network.send_frame(connection.satellite, &ClientFrame::Ping);
+                    }
                     let deadline = now + connection.compute_ping_timeout(now);
-                    connection.state = State::AwaitingPong { sent_at: now, deadline };
+                    connection.state = State::AwaitingPong { deadline };
                 }
                 _ => {}
             }
@@ -383,7 +385,7 @@ impl<N: Network> Pool<N> {
                 state: State::Requested,
                 outstanding_count: 0,
                 request_count: 0,
-                round_trip: Duration::ZERO,
+                estimator: RoundTripEstimator::default(),
                 is_link_slow: false,
                 partial_reply_start: None,
                 last_slow_part: None,

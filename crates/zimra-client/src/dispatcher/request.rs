@@ -6,30 +6,29 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Operation, Request, Response};
-use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, SessionId, Token, codec};
+use zimra_protocol::api::{ClientFrame, Request, Response};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, WorkClass, codec};
 
+use super::credit::Waiter;
 use super::pool::{STALL_THRESHOLD, Work};
-use super::slow_uplink::LARGE_WRITE_BYTES;
-use super::{Context, Network, RECONNECT_DELAY, ReplySender, backoff};
+use super::round_trip::{MAX_QUEUE_DELAY, MIN_RESPONSE_TIMEOUT};
+use super::{Context, NEVER, Network, RECONNECT_DELAY, ReplySender, backoff};
 use crate::{Client, RetryTrace};
 
+/// A smaller write fits in one packet, so its hedge adds little to the queue of a link.
+const LARGE_WRITE_BYTES: usize = 1024;
 /// Connections that share one slow link differ by less than this factor.
 const SLOW_CONNECTION_FACTOR: u32 = 4;
-/// Longer than a round trip over the longest route. With `PROBE_TIMEOUT`, shorter than an election.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// The time for which a request's first hedge waits for the answer to a probe.
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Longer than a round trip over the longest route. With a probe, shorter than an election.
+const HEDGE_DELAY: Duration = MIN_RESPONSE_TIMEOUT.saturating_mul(2);
 /// The time without completed work after which a late request's satellite is probed. One that is cut
 /// off serves reads for 500 ms, so the hedge then follows when the next holder has just been elected.
 const PROBE_THRESHOLD: Duration = Duration::from_millis(100);
 /// The first hedge's satellite may have failed too. It need not hold a replica, so that is no second
 /// fault of the cell, and the write must still end within the failover target.
 const SECOND_HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// The latest age at which a probe and a hedge, each in its own batch, bring an answer within 2 s.
+/// The latest age at which a probe and a hedge bring an answer within 2 s.
 const LAST_HEDGE_DELAY: Duration = Duration::from_millis(1200);
-/// The least time after which TCP resends a lost packet, which holds up all frames behind it.
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Password hashes wait in a queue, and a hedge computes a second one.
 const PASSWORD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A part of a file normally waits up to a second for a slow link, which a hedge would load twice.
@@ -41,6 +40,9 @@ const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
 /// A refused request is retried only within this time of its start, or a write of its first refusal.
 /// Later retries would compete with new requests, and prolong an overload whose cause has ended.
 const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_secs(2);
+/// The same for a write that its satellite has shed. It gets only the credit that newer ones leave, so
+/// it can wait for the end of a failover's backlog.
+const SHED_WRITE_RETRY_PERIOD: Duration = OVERLOADED_RETRY_PERIOD.saturating_mul(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AttemptState {
@@ -64,6 +66,11 @@ pub(super) struct PendingRequest<R> {
     is_write: bool,
     hashes_password: bool,
     transfers_part: bool,
+    pub(super) class: WorkClass,
+    /// Whether the next attempt needs credit. One that follows an unanswered attempt has that one's.
+    needs_credit: bool,
+    /// The time of its valid entry among the timers.
+    pub(super) timer_at: MonotonicTime,
     /// Whether the stalled satellite has had the time to answer a probe.
     is_probed: bool,
     is_behind_partial_reply: bool,
@@ -95,6 +102,10 @@ impl<R: ReplySender> PendingRequest<R> {
             is_write: operation.is_write(),
             hashes_password: operation.hashes_password(),
             transfers_part: operation.transfers_part(),
+            class: operation.get_work_class(),
+            // A transfer has a window of its own.
+            needs_credit: !operation.transfers_part(),
+            timer_at: NEVER,
             is_probed: false,
             is_behind_partial_reply: false,
             frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
@@ -112,10 +123,8 @@ impl<R: ReplySender> PendingRequest<R> {
         }
     }
 
-    /// Batching delays attempts, but not the answer that is due at the deadline.
-    pub(super) fn get_timeout<N>(&self, context: &Context<N>) -> MonotonicTime {
-        let attempt_at = self.next_attempt_at.max(self.retry_at);
-        attempt_at.max(context.batching.next_batch_at).min(self.deadline)
+    pub(super) fn get_timeout(&self) -> MonotonicTime {
+        self.next_attempt_at.max(self.retry_at).min(self.deadline)
     }
 
     /// Returns whether the request cannot succeed any more, or nobody waits for it.
@@ -133,11 +142,13 @@ impl<R: ReplySender> PendingRequest<R> {
     /// Returns whether no satellite that has the request is completing other work.
     pub(super) fn is_stalled<N: Network>(&self, context: &Context<N>) -> bool {
         let is_probe_next = !self.is_probed && self.attempts.len() == 1 && !self.hashes_password;
-        let threshold = if is_probe_next { PROBE_THRESHOLD } else { STALL_THRESHOLD };
-        let get_idle_time = |satellite| {
-            context.pool.get_idle_time(satellite, Work::Requests, context.now.monotonic)
-        };
-        self.list_active_satellites().all(|satellite| get_idle_time(satellite) >= threshold)
+        self.list_active_satellites().all(|satellite| match is_probe_next {
+            true => {
+                context.pool.get_idle_time(satellite, Work::Requests, context.now.monotonic)
+                    >= PROBE_THRESHOLD
+            }
+            false => context.is_stalled(satellite, Work::Requests),
+        })
     }
 
     /// Returns whether the request has spent half of its time, and its answer is behind a slow frame.
@@ -150,12 +161,22 @@ impl<R: ReplySender> PendingRequest<R> {
             && self.list_active_satellites().all(is_slow)
     }
 
+    /// Returns whether an answer at `now` must have waited outside its satellite, which has a timeout.
+    pub(super) fn is_answer_late(&self, now: MonotonicTime) -> bool {
+        now - self.started_at > OVERLOADED_RETRY_PERIOD && !self.transfers_part
+    }
+
     pub(super) fn is_write(&self) -> bool {
         self.is_write
     }
 
-    pub(super) fn is_large_write(&self) -> bool {
-        self.is_write && codec::measure_size(&self.frame) > LARGE_WRITE_BYTES
+    /// Returns whether this is a large write that may still be in the queue of a link. That looks like
+    /// a stalled satellite, because the probe waits behind it, and a copy would prolong the queue.
+    pub(super) fn may_be_uploading<N: Network>(&self, context: &Context<N>) -> bool {
+        let is_congested = |it| context.pool.get_estimator(it).is_link_congested();
+        self.is_write
+            && self.list_active_satellites().any(is_congested)
+            && codec::measure_size(&self.frame) > LARGE_WRITE_BYTES
     }
 
     /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
@@ -169,18 +190,52 @@ impl<R: ReplySender> PendingRequest<R> {
         self.is_write && self.trace.first_signal.is_none()
     }
 
-    pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
-        let now = context.now.monotonic;
-        // A hedge is exempt, because the reads that fill the window may wait for a failed satellite.
-        if let Some((_, session_id)) = self.identify_counted_read()
+    /// Starts an attempt, unless it has to wait for credit.
+    pub(super) fn request_attempt<N: Network>(&mut self, context: &mut Context<N>) {
+        if let ClientFrame::Request { id, request, .. } = &self.frame
+            && self.needs_credit
             && self.count_viable_attempts(context) == 0
-            && !context
-                .pool
-                .read_window
-                .admit_read(session_id, now, |it| context.router.is_suspected(it))
         {
-            return self.postpone_read(now);
+            let session_id = request.token.map(|token| token.session_id);
+            let waiter = Waiter { id: *id, class: self.class, session_id };
+            if !context.credit.try_start(waiter, context.now.monotonic) {
+                self.next_attempt_at = NEVER;
+                return;
+            }
         }
+        self.start_attempt(context);
+    }
+
+    /// Handles a batch that has no credit for this request, as if its satellite had sent `error`.
+    pub(super) fn handle_local_refusal(&mut self, error: &Error, now: MonotonicTime) {
+        self.trace.first_signal.get_or_insert((error.code, now - self.started_at));
+        if self.last_refusal.is_none() {
+            self.last_refusal = Some(Box::new(error.clone()));
+        }
+        if self.transmission_count == self.refusal_count && !self.may_retry(error, now, now) {
+            self.retry_at = self.deadline;
+        }
+    }
+
+    /// Returns whether a request that was refused for load, with `error`, may start at `retry_at`. The
+    /// retry delay of `error` is the time for which the overload is expected to last.
+    fn may_retry(&self, error: &Error, retry_at: MonotonicTime, now: MonotonicTime) -> bool {
+        let expected_at = retry_at.max(now + Duration::from_millis(error.retry_after_ms.into()));
+        expected_at + OVERLOADED_RESPONSE_TIME < self.deadline
+            && expected_at <= self.get_retry_end(error)
+    }
+
+    fn get_retry_end(&self, error: &Error) -> MonotonicTime {
+        // An election and its backlog can use up a write's whole period before its first refusal.
+        let first_signal = self.trace.first_signal.filter(|_| self.is_write);
+        let is_shed_write = error.is_shed && self.class == WorkClass::Write;
+        self.started_at
+            + first_signal.map_or(Duration::ZERO, |(_, delay)| delay)
+            + if is_shed_write { SHED_WRITE_RETRY_PERIOD } else { OVERLOADED_RETRY_PERIOD }
+    }
+
+    pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
+        self.needs_credit = false;
         let satellite = self.select_satellite(context).or_else(|| {
             self.attempts.retain(|attempt| attempt.state != AttemptState::Failed);
             self.select_satellite(context)
@@ -202,25 +257,6 @@ impl<R: ReplySender> PendingRequest<R> {
         self.is_probed = false;
     }
 
-    /// Returns the frame id and session of a read that counts toward the read window.
-    fn identify_counted_read(&self) -> Option<(u64, SessionId)> {
-        let ClientFrame::Request { id, request, .. } = &self.frame else { return None };
-        let has_small_reply =
-            matches!(request.operation, Operation::Account(_) | Operation::Media(_));
-        (!self.is_write && !has_small_reply).then_some((*id, request.token?.session_id))
-    }
-
-    /// Waits for room in the read window, for at most half of the timeout.
-    fn postpone_read(&mut self, now: MonotonicTime) {
-        self.next_attempt_at = now + HEDGE_POLL_INTERVAL;
-        if now - self.started_at >= self.deadline - now {
-            let error =
-                Error::new(ErrorCode::Overloaded, "replies exceed the capacity of the link");
-            self.last_refusal = Some(Box::new(error.with_retry_after(OVERLOADED_RESPONSE_TIME)));
-            self.retry_at = self.deadline;
-        }
-    }
-
     fn get_hedge_delay(&self) -> Duration {
         let active_count = self.list_active_satellites().count().max(1) as u32;
         match active_count {
@@ -237,16 +273,19 @@ impl<R: ReplySender> PendingRequest<R> {
     }
 
     /// Unless the satellite was probed, postpones the hedge and returns the arguments of a probe.
-    /// Only the `primary` is probed: a hedge from another satellite to it needs no handshake.
-    pub(super) fn start_probe(
+    /// Only the primary is probed: a hedge from another satellite to it needs no handshake.
+    pub(super) fn start_probe<N: Network>(
         &mut self,
-        now: MonotonicTime,
-        primary: SatelliteId,
+        context: &Context<N>,
     ) -> Option<(SatelliteId, Token)> {
+        let (now, primary) = (context.now.monotonic, context.router.get_primary());
         let ClientFrame::Request { request, .. } = &self.frame else { return None };
         let token = request.token.filter(|_| !self.is_probed)?;
         let satellite = self.list_active_satellites().find(|satellite| *satellite == primary)?;
-        (self.is_probed, self.next_attempt_at) = (true, now + PROBE_TIMEOUT);
+        let last_probe_at = now.max(self.started_at + LAST_HEDGE_DELAY);
+        let timeout = context.pool.get_estimator(satellite).get_response_timeout();
+        self.next_attempt_at = (now + timeout).min(last_probe_at + MIN_RESPONSE_TIMEOUT);
+        self.is_probed = true;
         Some((satellite, token))
     }
 
@@ -261,7 +300,7 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             now - self.started_at
         } else {
-            now - self.started_at + RETRANSMISSION_TIMEOUT
+            now - self.started_at + MIN_RESPONSE_TIMEOUT
         }
     }
 
@@ -281,10 +320,6 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
-            if let Some((id, session_id)) = self.identify_counted_read() {
-                let now = context.now.monotonic;
-                context.pool.read_window.record_read(satellite, id, session_id, now);
-            }
             self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
             self.attempts[index].started_at = context.now.monotonic;
             // A satellite that has just completed a slow handshake is alive.
@@ -304,7 +339,8 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Makes the next attempt due when the backoff ends, unless one may still be answered.
     pub(super) fn schedule_retry<N>(&mut self, context: &Context<N>) {
-        if self.count_viable_attempts(context) == 0 {
+        let awaits_credit = self.next_attempt_at == NEVER;
+        if !awaits_credit && self.count_viable_attempts(context) == 0 {
             self.next_attempt_at = context.now.monotonic;
         }
     }
@@ -327,32 +363,26 @@ impl<R: ReplySender> PendingRequest<R> {
         let now = context.now.monotonic;
         let elapsed = now - self.started_at;
         self.trace.signal_count += 1;
+        self.needs_credit = true;
         self.retry_after_ms = error.retry_after_ms;
         // An attempt that timed out has already waited, so the backoff starts at the first signal.
         let (_, first_signal_time) = *self.trace.first_signal.get_or_insert((error.code, elapsed));
         let mut delay =
             backoff::compute_delay(&error, elapsed - first_signal_time, &mut context.rng);
-        let is_shed = error.code == ErrorCode::Overloaded
+        let is_for_load = error.code == ErrorCode::Overloaded
             || (error.code == ErrorCode::Unavailable && error.retry_after_ms > 0);
-        if error.code == ErrorCode::Overloaded && !self.hashes_password {
-            context
-                .batching
-                .record_refusal(now, Duration::from_millis(error.retry_after_ms.into()));
-        }
-        // An election and its backlog can use up a write's whole period before its first refusal.
-        let retry_time = if self.is_write { elapsed - first_signal_time } else { elapsed };
-        if is_shed && self.is_write && !self.may_be_saved_by_other_attempt() {
+        // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
+        let is_limited = is_for_load && !self.may_be_saved_by_other_attempt();
+        if error.is_shed {
+            // Its credit paces it.
+            delay = Duration::ZERO;
+        } else if is_limited && self.is_write {
             // The backoff doubles, so it would otherwise leave half of the period unused.
             let retry_after = Duration::from_millis(error.retry_after_ms.into());
-            let remaining = OVERLOADED_RETRY_PERIOD.saturating_sub(retry_time);
+            let remaining = self.get_retry_end(&error) - now;
             delay = delay.min(remaining.max(retry_after + backoff::MIN_BACKOFF));
         }
-        // Only a success resolves an unknown outcome, so such a write is retried until its deadline.
-        let may_retry = !is_shed
-            || self.may_be_saved_by_other_attempt()
-            || (now + delay + OVERLOADED_RESPONSE_TIME < self.deadline
-                && retry_time + delay <= OVERLOADED_RETRY_PERIOD
-                && context.retry_budget.take_retry(now, self.is_write));
+        let may_retry = !is_limited || self.may_retry(&error, now + delay, now);
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {
             Some(index) if context.is_stalled(satellite, Work::Requests) => {
@@ -387,29 +417,25 @@ impl<R: ReplySender> PendingRequest<R> {
                 context.pool.mark_unresponsive(earlier.satellite);
             }
         }
-        let now = context.now.monotonic;
-        if result.is_ok() && context.uplink.is_congested(now) && self.is_large_write() {
-            context.uplink.record_timely_result(now - self.started_at);
+        if context.now.monotonic - self.started_at > MAX_QUEUE_DELAY {
+            context.pool.send_ping(satellite, context.now.monotonic);
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
         self.reply.send_reply((result, self.trace));
     }
 
-    /// Records that this request has expired, in case it or its reply is still on a slow link.
+    /// Records that this request has expired, in case its reply is still on a slow link.
     pub(super) fn record_timeout<N: Network>(&mut self, context: &mut Context<N>) {
         let now = context.now.monotonic;
         if now < self.deadline {
             // It was cancelled or refused.
             return;
         }
-        let may_be_uploading = self.is_unanswered_write() && self.is_large_write();
         let may_be_downloading =
             self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some());
-        let ClientFrame::Request { id, request, .. } = &mut self.frame else { return };
-        if may_be_uploading {
-            context.uplink.record_timeout(*id, self.started_at);
-        } else if may_be_downloading {
+        let ClientFrame::Request { request, .. } = &mut self.frame else { return };
+        if may_be_downloading {
             context.page_limits.record_timeout(request, now);
         }
     }

@@ -9,12 +9,16 @@
 //! to a write whose first answer is about to be due. Nor does it apply to one behind a slow frame,
 //! whose hedge moves no other request.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::{Request, Response};
 use zimra_protocol::{Error, MonotonicTime, SatelliteId};
 
+use super::credit::Decision;
+use super::pool::Work;
 use super::request::PendingRequest;
 use super::{Context, MIN_SCAN_INTERVAL, NEVER, Network, ReplySender};
 
@@ -23,13 +27,35 @@ pub(super) const MAX_HEDGED_REQUESTS: usize = 4;
 pub(super) struct Requests<R> {
     /// By frame id, which is the same in every attempt.
     pending: FxHashMap<u64, PendingRequest<R>>,
-    /// At or before the earliest timeout of a request.
-    scan_at: MonotonicTime,
+    timers: Timers,
+    /// Includes every request that has several viable attempts.
+    hedged_ids: Vec<u64>,
+    /// The timers do not run before this time.
+    next_run_at: MonotonicTime,
+}
+
+/// The times and frame ids of the requests' timeouts, so that a turn costs only those that are due.
+/// An entry is obsolete unless it has its request's `timer_at`.
+#[derive(Default)]
+struct Timers(BinaryHeap<Reverse<(MonotonicTime, u64)>>);
+
+impl Timers {
+    fn update_timer<R: ReplySender>(&mut self, id: u64, request: &mut PendingRequest<R>) {
+        if request.get_timeout() < request.timer_at {
+            request.timer_at = request.get_timeout();
+            self.0.push(Reverse((request.timer_at, id)));
+        }
+    }
+
+    fn get_timeout(&self) -> MonotonicTime {
+        self.0.peek().map_or(NEVER, |&Reverse((time, _))| time)
+    }
 }
 
 impl<R: ReplySender> Requests<R> {
     pub(super) fn new() -> Self {
-        Self { pending: FxHashMap::default(), scan_at: MonotonicTime::default() }
+        let (pending, timers, hedged_ids, next_run_at) = Default::default();
+        Self { pending, timers, hedged_ids, next_run_at }
     }
 
     pub(super) fn count_pending(&self) -> usize {
@@ -46,10 +72,8 @@ impl<R: ReplySender> Requests<R> {
         context.page_limits.apply_limit(&mut request, context.now.monotonic);
         let id = context.allocate_frame_id();
         let mut request = PendingRequest::new(id, request, reply, context.now.monotonic, deadline);
-        if !context.batching.is_active(context.now.monotonic) {
-            request.start_attempt(context);
-        }
-        self.scan_at = self.scan_at.min(request.get_timeout(context));
+        request.request_attempt(context);
+        self.timers.update_timer(id, &mut request);
         self.pending.insert(id, request);
     }
 
@@ -60,20 +84,24 @@ impl<R: ReplySender> Requests<R> {
         result: Result<Response, Error>,
         context: &mut Context<N>,
     ) {
+        let now = context.now.monotonic;
+        let is_congested = context.pool.get_estimator(satellite).is_link_congested();
+        if is_congested && self.pending.get(&id).is_none_or(|it| it.is_answer_late(now)) {
+            context.credit.record_link_congestion(now);
+        }
         let Entry::Occupied(mut entry) = self.pending.entry(id) else {
-            if result.is_ok() {
-                context.uplink.record_late_result(id, context.now.monotonic);
-            }
-            return;
+            // The result is late, possibly because of a queue on the link.
+            return context.pool.send_ping(satellite, now);
         };
         let request = entry.get_mut();
+        context.credit.record_answer(request.class, result.as_ref().err(), is_congested, now);
         match result {
             Err(error) if !request.is_result(&error) => {
                 request.handle_retryable_error(satellite, error, context);
-                if request.is_expired(context.now.monotonic) {
+                if request.is_expired(now) {
                     entry.remove().send_timeout_error();
                 } else {
-                    self.scan_at = self.scan_at.min(request.get_timeout(context));
+                    self.timers.update_timer(id, request);
                 }
             }
             result => entry.remove().send_result(satellite, result, context),
@@ -85,9 +113,9 @@ impl<R: ReplySender> Requests<R> {
         satellite: SatelliteId,
         context: &mut Context<N>,
     ) {
-        for request in self.list_in_order(|_| true) {
-            request.transmit_attempt(satellite, context);
-        }
+        let mut requests = Vec::from_iter(&mut self.pending);
+        requests.sort_unstable_by_key(|(id, _)| **id);
+        requests.into_iter().for_each(|(_, request)| request.transmit_attempt(satellite, context));
     }
 
     pub(super) fn handle_disconnected<N>(&mut self, satellite: SatelliteId, context: &Context<N>) {
@@ -97,77 +125,131 @@ impl<R: ReplySender> Requests<R> {
 
     /// Moves the requests that wait only for suspected satellites.
     pub(super) fn handle_route_change<N>(&mut self, context: &Context<N>) {
-        self.pending.values_mut().for_each(|request| request.schedule_retry(context));
-        self.scan_at = context.now.monotonic;
+        for (&id, request) in &mut self.pending {
+            request.schedule_retry(context);
+            self.timers.update_timer(id, request);
+        }
+        self.next_run_at = context.now.monotonic;
     }
 
     /// Fails, retries and hedges the requests that are due. Returns when to do that again.
     pub(super) fn run_timers<N: Network>(&mut self, context: &mut Context<N>) -> MonotonicTime {
         let now = context.now.monotonic;
         if self.pending.is_empty() {
-            self.scan_at = NEVER;
-        } else if now >= self.scan_at {
-            for (_, mut request) in self.pending.extract_if(|_, request| request.is_expired(now)) {
-                request.record_timeout(context);
-                request.send_timeout_error();
-            }
-            if now >= context.batching.next_batch_at {
-                self.start_due_attempts(context);
-                context.batching.record_batch(now);
-            }
-            let timeout = self.pending.values().map(|request| request.get_timeout(context)).min();
-            self.scan_at = timeout.unwrap_or(NEVER).max(now + MIN_SCAN_INTERVAL);
+            self.timers.0.clear();
         }
-        self.scan_at
+        if now >= self.get_timeout(context) {
+            let pending = &self.pending;
+            let is_hedged = |it: &PendingRequest<R>| it.count_viable_attempts(context) > 1;
+            self.hedged_ids.retain(|id| pending.get(id).is_some_and(is_hedged));
+            self.take_due_ids(now).into_iter().for_each(|id| self.handle_timeout(id, context));
+            if now >= context.credit.get_timeout() {
+                self.send_batch(context);
+            }
+            self.next_run_at = now + MIN_SCAN_INTERVAL;
+        }
+        self.get_timeout(context)
     }
 
-    fn start_due_attempts<N: Network>(&mut self, context: &mut Context<N>) {
-        let now = context.now.monotonic;
-        let is_hedged = |request: &&PendingRequest<R>| request.count_viable_attempts(context) > 1;
-        let mut hedged_count = self.pending.values().filter(is_hedged).count();
-        for request in self.list_in_order(|request| request.get_timeout(context) <= now) {
-            let attempt_count = request.count_viable_attempts(context);
-            if attempt_count > 0 && context.uplink.is_congested(now) && request.is_large_write() {
-                request.postpone_hedge(now, false);
-                continue;
-            }
-            if attempt_count > 0
-                && request.is_blocked(context)
-                && (request.is_write() || hedged_count < MAX_HEDGED_REQUESTS)
-            {
-                hedged_count += usize::from(attempt_count == 1);
-                context.status.lock().statistics.hedge_count += 1;
-            } else if attempt_count > 0 {
-                let is_over_limit = attempt_count == 1
-                    && hedged_count >= MAX_HEDGED_REQUESTS
-                    && !request.is_hedge_urgent(now);
-                let is_stalled = request.is_stalled(context);
-                if is_over_limit || !is_stalled {
-                    request.postpone_hedge(now, is_stalled);
-                    continue;
+    fn get_timeout<N>(&self, context: &Context<N>) -> MonotonicTime {
+        self.timers.get_timeout().min(context.credit.get_timeout()).max(self.next_run_at)
+    }
+
+    /// Returns the requests whose timers have expired, in the order of submission.
+    fn take_due_ids(&mut self, now: MonotonicTime) -> Vec<u64> {
+        let mut ids = Vec::new();
+        while let Some(&Reverse((time, id))) = self.timers.0.peek() {
+            match self.pending.get_mut(&id).filter(|request| request.timer_at == time) {
+                Some(_) if time > now => break,
+                Some(request) => {
+                    request.timer_at = NEVER;
+                    ids.push(id);
                 }
-                if attempt_count == 1
-                    && let Some((satellite, token)) =
-                        request.start_probe(now, context.router.get_primary())
-                {
-                    context.probe_stalled_satellite(satellite, token);
-                    continue;
-                }
-                hedged_count += usize::from(attempt_count == 1);
-                context.status.lock().statistics.hedge_count += 1;
+                None => {}
             }
+            self.timers.0.pop();
+        }
+        ids.sort_unstable();
+        ids
+    }
+
+    fn handle_timeout<N: Network>(&mut self, id: u64, context: &mut Context<N>) {
+        let Entry::Occupied(mut entry) = self.pending.entry(id) else { return };
+        let (request, now) = (entry.get_mut(), context.now.monotonic);
+        if request.is_expired(now) {
+            request.record_timeout(context);
+            return entry.remove().send_timeout_error();
+        }
+        if request.get_timeout() <= now {
+            match request.count_viable_attempts(context) {
+                0 => request.request_attempt(context),
+                count if prepare_hedge(request, count, self.hedged_ids.len(), context) => {
+                    self.hedged_ids.extend((count == 1).then_some(id));
+                    context.status.lock().statistics.hedge_count += 1;
+                    request.start_attempt(context);
+                }
+                _ => {}
+            }
+        }
+        self.timers.update_timer(id, request);
+    }
+
+    /// Starts the waiting requests that get credit, and refuses those that may wait no longer.
+    fn send_batch<N: Network>(&mut self, context: &mut Context<N>) {
+        let (now, primary) = (context.now.monotonic, context.router.get_primary());
+        let is_responsive = !context.pool.get_estimator(primary).is_ping_unanswered();
+        let mut ids = Vec::new();
+        for waiter in context.credit.take_batch(is_responsive, now) {
+            let Entry::Occupied(mut entry) = self.pending.entry(waiter.id) else { continue };
+            let request = entry.get_mut();
+            if !request.is_expired(now) {
+                match context.credit.take_credit(waiter.class, now) {
+                    Decision::Send => {
+                        ids.push(waiter.id);
+                        continue;
+                    }
+                    Decision::Refuse(error) => request.handle_local_refusal(error, now),
+                }
+            }
+            if request.is_expired(now) {
+                entry.remove().send_timeout_error();
+            } else {
+                context.credit.keep_waiter(waiter);
+            }
+        }
+        ids.sort_unstable();
+        for &id in &ids {
+            let request = self.pending.get_mut(&id).expect("no request has ended since its credit");
             request.start_attempt(context);
+            self.timers.update_timer(id, request);
+        }
+        if context.is_stalled(primary, Work::Requests) {
+            context.pool.send_ping(primary, now);
         }
     }
+}
 
-    /// Lists the selected requests in the order of submission.
-    fn list_in_order(
-        &mut self,
-        is_selected: impl Fn(&PendingRequest<R>) -> bool,
-    ) -> Vec<&mut PendingRequest<R>> {
-        let mut requests: Vec<_> =
-            self.pending.iter_mut().filter(|(_, request)| is_selected(request)).collect();
-        requests.sort_unstable_by_key(|(id, _)| **id);
-        requests.into_iter().map(|(_, request)| request).collect()
+/// Returns whether to hedge `request`, which has `attempt_count` viable attempts, while `hedged_count`
+/// requests have several. Otherwise it sets the time of the next check, and may send a probe.
+fn prepare_hedge<R: ReplySender, N: Network>(
+    request: &mut PendingRequest<R>,
+    attempt_count: usize,
+    hedged_count: usize,
+    context: &mut Context<N>,
+) -> bool {
+    let (now, is_within_limit) = (context.now.monotonic, hedged_count < MAX_HEDGED_REQUESTS);
+    if request.may_be_uploading(context) {
+        request.postpone_hedge(now, false);
+        return false;
     }
+    if request.is_blocked(context) && (request.is_write() || is_within_limit) {
+        return true;
+    }
+    let is_stalled = request.is_stalled(context);
+    if !is_stalled || (attempt_count == 1 && !is_within_limit && !request.is_hedge_urgent(now)) {
+        request.postpone_hedge(now, is_stalled);
+        return false;
+    }
+    let probe = (attempt_count == 1).then(|| request.start_probe(context)).flatten();
+    probe.map(|(satellite, token)| context.probe_stalled_satellite(satellite, token)).is_none()
 }

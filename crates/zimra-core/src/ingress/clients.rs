@@ -24,7 +24,7 @@ use crate::io::{ConnectionId, Outputs};
 use crate::placement::leases::Leases;
 use crate::rpc::caller::CallSender;
 use crate::rpc::handlers::convert_to_retry_signal;
-use crate::rpc::wire::{HolderCall, Reply, Target};
+use crate::rpc::wire::{HolderCall, Reply, Resolution, Target};
 use crate::worker::{TaskHandle, Worker};
 
 /// Password operations queue for a hashing thread, and a sign-up may create a cell.
@@ -326,7 +326,7 @@ impl RequestContext {
             None => self.groups.has_read_lease(),
         };
         let code = if is_serving { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
-        let result = Err(Error::from(code).with_retry_after(retry_delay));
+        let result = Err(Error::from(code).with_retry_after(retry_delay).into_shed());
         self.worker.send_to_client(connection, ServerFrame::Response { id, result });
     }
 
@@ -372,9 +372,15 @@ impl RequestContext {
         };
         let call = HolderCall::Client { request, terminal };
         let options = CallOptions { timeout, ..CallOptions::default() };
-        match self.sender.call_holder(Target::Cell(cell), &call, options).await? {
-            Reply::Client(response) => Ok(response),
-            _ => Err(ErrorCode::Internal.into()),
+        match self.sender.call_holder(Target::Cell(cell), &call, options).await {
+            Ok(Reply::Client(response)) => Ok(response),
+            Ok(_) => Err(ErrorCode::Internal.into()),
+            // The far home of a roaming account must not slow the other accounts of its terminal.
+            Err(error) if error.is_shed => {
+                let resolution = self.groups.resolve_target(Target::Cell(cell), 0);
+                Err(Error { is_shed: !matches!(resolution, Resolution::Absent), ..error })
+            }
+            Err(error) => Err(error),
         }
     }
 }

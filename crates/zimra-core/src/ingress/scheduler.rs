@@ -60,7 +60,7 @@ impl Scheduler {
             if class != WorkClass::Prefetch {
                 self.worker.counters.overload_refusals.increment();
             }
-            ErrorCode::Overloaded.into()
+            Error { is_shed: class != WorkClass::Admitted, ..ErrorCode::Overloaded.into() }
         })
     }
 

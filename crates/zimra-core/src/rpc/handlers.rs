@@ -82,7 +82,7 @@ impl Handlers {
                 if request.operation.is_write() && !self.groups.has_write_capacity(target) =>
             {
                 self.worker.counters.overload_refusals.increment();
-                Err(ErrorCode::Overloaded.into())
+                Err(Error::from(ErrorCode::Overloaded).into_shed())
             }
             (_, HolderCall::Client { request, terminal }) => {
                 match service.handle_request(request, *terminal).await {

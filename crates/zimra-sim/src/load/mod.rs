@@ -62,8 +62,8 @@ pub struct LoadOptions {
     /// The real operations for which a simulated one stands [default: 20]
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=40))]
     pub cost_scale: Option<u32>,
-    /// Starts all sessions within 2 s, and offers 40-70% of the best goodput, even if that sheds writes.
-    #[arg(skip)]
+    /// Starts all sessions within 2 s, and offers 40-70% of the best goodput, even if that sheds writes
+    #[arg(long = "heavy")]
     pub is_heavy: bool,
 }
 

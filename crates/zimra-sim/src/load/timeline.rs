@@ -90,7 +90,8 @@ impl Timeline {
     pub(super) fn format_table(&self, further_counters: &[String]) -> String {
         let further_columns = further_counters.iter().map(|name| (name.as_str(), name.as_str()));
         let columns = Vec::from_iter(COUNTER_COLUMNS.into_iter().chain(further_columns));
-        let mut table = "second offered goodput p50_ms p99_ms retries worker% host%".to_owned();
+        let mut table =
+            "second offered goodput p50_ms p99_ms retries worker% host% failed_writes".to_owned();
         columns.iter().for_each(|(title, _)| _ = write!(table, " {title}"));
         table.push_str(" errors");
         for second in 0..self.count_seconds() {
@@ -98,12 +99,13 @@ impl Timeline {
             let (worker_percent, host_percent) = self.get_highest_cpu_percents(second);
             _ = write!(
                 table,
-                "\n{second:6} {:7} {:7.0} {:6} {:6} {:7} {worker_percent:7.0} {host_percent:5.0}",
+                "\n{second:6} {:7} {:7.0} {:6} {:6} {:7} {worker_percent:7.0} {host_percent:5.0} {:13}",
                 self.list_samples(seconds()).count(),
                 self.get_goodput(seconds()),
                 self.get_latency(seconds(), 0.5).as_millis(),
                 self.get_latency(seconds(), 0.99).as_millis(),
                 self.list_samples(seconds()).map(|sample| sample.retry_count).sum::<u32>(),
+                self.count_failed_writes(seconds()),
             );
             for (title, name) in &columns {
                 let increase = self.find_increase(name, seconds());
@@ -115,6 +117,10 @@ impl Timeline {
             }
         }
         table
+    }
+
+    pub(super) fn count_failed_writes(&self, seconds: Range<usize>) -> usize {
+        self.list_samples(seconds).filter(|it| it.is_write && it.error.is_some()).count()
     }
 
     /// Counts the failed requests that started in `seconds`, by code.

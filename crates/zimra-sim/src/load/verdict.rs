@@ -88,7 +88,7 @@ fn check_no_error(timeline: &Timeline, seconds: Range<usize>) -> Result<(), Stri
 }
 
 fn check_no_failed_write(timeline: &Timeline, seconds: Range<usize>) -> Result<(), String> {
-    match timeline.list_samples(seconds).filter(|it| it.is_write && it.error.is_some()).count() {
+    match timeline.count_failed_writes(seconds) {
         0 => Ok(()),
         count => Err(format!("failed writes: {count}")),
     }

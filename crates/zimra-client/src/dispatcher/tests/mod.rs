@@ -1,5 +1,6 @@
 //! The dispatcher against mock satellites, on a simulated clock and the real constellation.
 
+mod credit;
 mod failover;
 mod harness;
 mod network;

@@ -52,6 +52,8 @@ pub(super) struct MockNetwork {
     /// When the owner releases a watched lease. With `None`, it does not hold the lease.
     pub(super) released_at_ms: Option<u64>,
     pub(super) processing_ms: u64,
+    /// The writes that healthy satellites serve in each 100 ms. They shed the others.
+    pub(super) write_capacity: Option<usize>,
     /// The further time that a write takes.
     pub(super) commit_ms: u64,
     /// The further time that a read takes, as from a far or overloaded cell.
@@ -171,11 +173,20 @@ impl MockNetwork {
         self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
     }
 
+    fn is_over_capacity(&self) -> bool {
+        let recent =
+            self.requests.iter().rev().take_while(|it| it.time_ms / 100 == self.now_ms / 100);
+        self.write_capacity.is_some_and(|capacity| recent.count() >= capacity)
+    }
+
     fn answer_request(&mut self, satellite: SatelliteId, id: u64, is_write: bool, elapsed_ms: u64) {
         let processing_ms =
             self.processing_ms + if is_write { self.commit_ms } else { self.read_ms };
         let election_ms = self.elected_at_ms.saturating_sub(self.now_ms);
         let (delay_ms, result) = match self.get_behaviour(satellite) {
+            Behaviour::Healthy if is_write && self.is_over_capacity() => {
+                (0, Err(Error { retry_after_ms: 1000, ..ErrorCode::Overloaded.into() }.into_shed()))
+            }
             Behaviour::Healthy => {
                 let build_post =
                     |size| Response::Post(Encoded::from_bytes(vec![0; size].into()), None);

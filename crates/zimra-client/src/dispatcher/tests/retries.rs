@@ -6,7 +6,6 @@ use zimra_protocol::{Error, ErrorCode};
 
 use super::harness::Harness;
 use super::network::{Behaviour, ROUND_TRIP_MS};
-use crate::dispatcher::backoff::MAX_RETRY_BURST;
 
 fn start_with(behaviour: Behaviour) -> Harness {
     let mut harness = Harness::start(0);
@@ -15,7 +14,7 @@ fn start_with(behaviour: Behaviour) -> Harness {
 }
 
 fn create_admission_refusal() -> Behaviour {
-    Behaviour::Failing(Error { retry_after_ms: 250, ..ErrorCode::Overloaded.into() })
+    Behaviour::Failing(Error { retry_after_ms: 250, ..ErrorCode::Overloaded.into() }.into_shed())
 }
 
 #[test]
@@ -108,41 +107,6 @@ fn cancelled_request_is_not_retried() {
 }
 
 #[test]
-fn long_overload_exhausts_retry_budget_and_successes_refill_it() {
-    let overload = Behaviour::Failing(ErrorCode::Overloaded.into());
-    let mut harness = start_with(overload.clone());
-    let receivers: Vec<_> = (0..1000).map(|_| harness.submit_write()).collect();
-    for receiver in receivers {
-        assert_eq!(harness.wait_for_reply(receiver).0, Err(ErrorCode::Overloaded.into()));
-    }
-    assert_eq!(harness.get_network().requests.len(), 1000 + MAX_RETRY_BURST as usize);
-
-    harness.get_network().default_behaviour = Behaviour::Healthy;
-    harness.measure_worst_latency_ms(20, 1);
-    harness.get_network().default_behaviour = overload;
-    assert_eq!(harness.execute_write().1.retry_count, 2);
-    harness.run_for(3000);
-    assert!(harness.execute_write().1.retry_count > 2);
-}
-
-#[test]
-fn requests_are_batched_during_an_overload_and_not_after_it() {
-    let mut harness = start_with(create_admission_refusal());
-    let mut receivers = Vec::new();
-    for _ in 0..200 {
-        receivers.push(harness.submit_write());
-        harness.run_for(10);
-    }
-    let requests = &harness.get_network().requests;
-    assert!(requests.len() > 200);
-    assert!(requests.chunk_by(|first, second| first.time_ms == second.time_ms).count() < 20);
-
-    harness.get_network().default_behaviour = Behaviour::Healthy;
-    harness.run_for(2100);
-    assert_eq!(harness.measure_worst_latency_ms(50, 3), ROUND_TRIP_MS);
-}
-
-#[test]
 fn refusals_by_a_far_cell_delay_no_other_request() {
     let mut harness = start_with(Behaviour::Failing(ErrorCode::Overloaded.into()));
     let _refused_writes: Vec<_> = (0..20).map(|_| harness.submit_write()).collect();
@@ -158,10 +122,10 @@ fn batching_does_not_delay_a_timeout() {
     let _refused_writes: Vec<_> = (0..4).map(|_| harness.submit_write()).collect();
     harness.run_for(ROUND_TRIP_MS);
     harness.get_network().default_behaviour = Behaviour::Paused;
-    let mut unanswered_write = harness.submit_write_with_timeout(Duration::from_millis(30));
+    let mut unsent_write = harness.submit_write_with_timeout(Duration::from_millis(30));
     harness.run_for(40);
-    let (result, _) = unanswered_write.try_recv().unwrap();
-    assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    let (result, _) = unsent_write.try_recv().unwrap();
+    assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
 }
 
 #[test]

@@ -160,7 +160,6 @@ fn large_write_fails_over_after_a_stall_of_a_fast_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "the write is not hedged")]
 fn large_write_with_high_latency_fails_over_after_a_stall() {
     check_failover_after_stall(600);
 }

@@ -1,0 +1,90 @@
+//! [`RoundTripEstimator`]: what the pings of one connection show about its link and its satellite.
+//!
+//! A pong waits for the link and for the satellite's thread, but for no admission, commit or far cell.
+//! So a slow satellite gets longer timeouts instead of further connections, and a far cell changes none.
+
+use std::time::Duration;
+
+use zimra_protocol::MonotonicTime;
+use zimra_protocol::api::ServerFrame;
+
+/// The longest queue on a link. The replies to writes share it, and must still be in time.
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// The least time after which TCP resends a lost packet, which holds up all frames behind it.
+pub(super) const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Leaves a write that waits for a failed satellite the time for its hedge.
+const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_millis(800);
+
+/// The smoothed round trip and its variation are those of RFC 6298.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RoundTripEstimator {
+    latest: Duration,
+    smoothed: Duration,
+    variation: Duration,
+    minimum: Duration,
+    /// At most one ping is unanswered.
+    ping_sent_at: Option<MonotonicTime>,
+    next_ping_at: MonotonicTime,
+    is_ping_sampled: bool,
+    /// The first result or event after the unanswered ping's pong was due.
+    first_late_input_at: Option<MonotonicTime>,
+    /// For how long other input kept arriving ahead of the last pong, after that was due.
+    queue_delay: Duration,
+}
+
+impl RoundTripEstimator {
+    pub(super) fn from_handshake(duration: Duration) -> Self {
+        // TCP, TLS and the hello take one round trip each.
+        let round_trip = duration / 3;
+        Self { latest: round_trip, smoothed: round_trip, minimum: round_trip, ..Self::default() }
+    }
+
+    /// Returns whether to send a ping, which is so unless the last one is unanswered or recent.
+    pub(super) fn try_start_ping(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.ping_sent_at.is_none() && now >= self.next_ping_at;
+        if is_due {
+            (self.ping_sent_at, self.next_ping_at) = (Some(now), now + MIN_RESPONSE_TIMEOUT);
+        }
+        is_due
+    }
+
+    pub(super) fn is_ping_unanswered(&self) -> bool {
+        self.ping_sent_at.is_some()
+    }
+
+    /// Records a `frame`, or with `None` a part of one. The silence after a ping is a sample of the round trip. Unlike
+    /// silence, which may be a pause, input that then keeps arriving ahead of the pong shows a queue.
+    pub(super) fn record_input(&mut self, frame: Option<&ServerFrame>, now: MonotonicTime) {
+        let Some(sent_at) = self.ping_sent_at else { return };
+        let (elapsed, is_pong) = (now - sent_at, matches!(frame, Some(ServerFrame::Pong)));
+        if !is_pong && elapsed < self.minimum {
+            return;
+        }
+        if !std::mem::replace(&mut self.is_ping_sampled, !is_pong) {
+            self.latest = elapsed;
+            self.variation = (3 * self.variation + self.smoothed.abs_diff(elapsed)) / 4;
+            self.smoothed = (7 * self.smoothed + elapsed) / 8;
+        }
+        if is_pong {
+            (self.ping_sent_at, self.first_late_input_at) = (None, None);
+            self.minimum = self.minimum.min(elapsed);
+            self.queue_delay = self.queue_delay.min(elapsed - self.minimum);
+        } else if !matches!(frame, Some(ServerFrame::Serving)) {
+            let first_input_at = *self.first_late_input_at.get_or_insert(now);
+            self.queue_delay = self.queue_delay.max(now - first_input_at);
+        }
+    }
+
+    pub(super) fn is_link_congested(&self) -> bool {
+        self.queue_delay > MAX_QUEUE_DELAY
+    }
+
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.smoothed.max(self.latest)
+    }
+
+    /// Returns the time within which a live satellite answers a frame that needs no work.
+    pub(super) fn get_response_timeout(&self) -> Duration {
+        (self.smoothed + 4 * self.variation).clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)
+    }
+}

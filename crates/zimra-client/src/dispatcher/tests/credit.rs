@@ -1,0 +1,96 @@
+//! An overload stays in the client: it causes few attempts, few packets and no connection.
+
+use tokio::sync::oneshot;
+use zimra_protocol::api::{PostRequest, Request};
+use zimra_protocol::{ErrorCode, SessionId, Token};
+
+use super::harness::{Harness, TIMEOUT, TOKEN};
+use super::network::{Behaviour, ROUND_TRIP_MS};
+use crate::dispatcher::{Command, Reply};
+use crate::{Client, generate_key};
+
+/// Submits a write in each millisecond of `duration_ms`, to satellites that serve 10 in 100 ms.
+fn overload_satellite(harness: &mut Harness, duration_ms: u64) -> Vec<oneshot::Receiver<Reply>> {
+    harness.get_network().write_capacity = Some(10);
+    Vec::from_iter((0..duration_ms).map(|_| {
+        harness.run_for(1);
+        harness.submit_write()
+    }))
+}
+
+#[test]
+fn satellite_gets_at_most_twice_what_it_serves_in_few_packets() {
+    let harness = &mut Harness::start(0);
+    let receivers = overload_satellite(harness, 5000);
+    let results = Vec::from_iter(receivers.into_iter().map(|it| harness.wait_for_reply(it).0));
+    assert!(
+        results.iter().flat_map(|it| it.as_ref().err()).all(|it| it.code == ErrorCode::Overloaded)
+    );
+    let served_count = results.iter().flatten().count();
+    let network = harness.get_network();
+    assert!(served_count >= 250, "{served_count} writes were served");
+    assert!(network.requests.len() <= 2 * served_count + 30, "{}", network.requests.len());
+    assert!(
+        network.requests.chunk_by(|first, second| first.time_ms == second.time_ms).count() < 80
+    );
+    assert_eq!(network.connect_times_ms.len(), 1);
+}
+
+#[test]
+fn backlog_is_served_and_latency_is_normal_after_an_overload() {
+    let harness = &mut Harness::start(0);
+    let receivers = overload_satellite(harness, 300);
+    harness.get_network().write_capacity = None;
+    assert!(receivers.into_iter().all(|it| harness.wait_for_reply(it).0.is_ok()));
+    harness.run_for(2100);
+    assert_eq!(harness.measure_worst_latency_ms(50, 3), ROUND_TRIP_MS);
+}
+
+#[test]
+fn write_without_credit_is_refused_in_time_and_never_sent() {
+    let harness = &mut Harness::start(0);
+    let _receivers = overload_satellite(harness, 1000);
+    let receiver = harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT);
+    let start_ms = harness.get_network().now_ms;
+    let _newer_writes = [(); 100].map(|()| harness.submit_write());
+    let (result, trace) = harness.wait_for_reply(receiver);
+    let error = result.unwrap_err();
+    assert_eq!((error.code, error.retry_after_ms), (ErrorCode::Overloaded, 1000));
+    assert_eq!(trace.signal_count, 0);
+    assert!(harness.get_network().now_ms - start_ms <= 210);
+}
+
+#[test]
+fn session_that_floods_its_terminal_fails_no_write_of_another() {
+    let harness = &mut Harness::start(0);
+    let _receivers = overload_satellite(harness, 1000);
+    let operation =
+        PostRequest::CreatePost { text: "b".into(), reply_to: None, attachments: Vec::new() }
+            .into();
+    let token = Some(Token { session_id: SessionId([7; 16]), ..TOKEN });
+    let request = Request { token, idempotency_key: Some(generate_key()), operation };
+    let (reply, mut receiver) = oneshot::channel();
+    harness.send_command(Command::Execute { request, timeout: TIMEOUT, reply });
+    let _receivers = overload_satellite(harness, 300);
+    receiver.try_recv().unwrap().0.unwrap();
+}
+
+#[test]
+fn satellite_that_fails_during_an_overload_is_left() {
+    let harness = &mut Harness::start(0);
+    let _receivers = overload_satellite(harness, 1000);
+    let owner = harness.tenure.owner;
+    harness.get_network().set_behaviour(owner, Behaviour::Paused);
+    let _receivers = overload_satellite(harness, 2000);
+    assert_ne!(harness.get_primary(), owner);
+}
+
+#[test]
+fn satellite_whose_thread_is_slow_causes_connections_only_until_it_has_answered() {
+    let harness = &mut Harness::start(0);
+    (harness.get_network().processing_ms, harness.get_network().commit_ms) = (450, 450);
+    harness.measure_worst_latency_ms(3, 1000);
+    let connection_count = harness.get_network().connect_times_ms.len();
+    harness.measure_worst_latency_ms(10, 3000);
+    assert_eq!(harness.get_network().connect_times_ms.len(), connection_count);
+}
