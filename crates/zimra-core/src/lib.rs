@@ -22,6 +22,7 @@
 //! Equal inputs, times and seed give equal outputs.
 
 mod directory;
+mod executor;
 mod group_state;
 mod groups;
 mod host;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::executor::LocalPool;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
@@ -23,6 +22,7 @@ use zimra_service::{Service, SharedState};
 use zimra_social::CellState;
 
 use crate::directory::ProgressRecorder;
+use crate::executor::Executor;
 use crate::groups::Groups;
 use crate::host::WorkerHost;
 use crate::ingress::admission::MAX_STANDING_DELAY;
@@ -77,7 +77,7 @@ pub struct NodeCore {
     leases: Rc<Leases>,
     clients: Clients,
     service: Service,
-    tasks: LocalPool,
+    tasks: Executor,
     inputs: Vec<Input>,
     /// The sample that the next turn records.
     pressure: Option<Pressure>,
@@ -92,7 +92,7 @@ impl NodeCore {
     pub fn new(config: CoreConfig, records: Vec<LogRecord>, now: Now) -> Result<Self, DecodeError> {
         let CoreConfig { address, cluster, schedule, shared, seed, replication, work_scale } =
             config;
-        let (tasks, mut random) = (LocalPool::new(), ChaCha12Rng::from_seed(seed));
+        let (tasks, mut random) = (Executor::default(), ChaCha12Rng::from_seed(seed));
         let staging_bytes_per_second = replication.early_staging_bytes_per_second;
         let mut engine = {
             let _scope = MemoryPart::Logs.enter_scope();
@@ -104,7 +104,7 @@ impl NodeCore {
         }
 
         let worker =
-            Worker::new(address, cluster.clone(), schedule.clone(), random, tasks.spawner());
+            Worker::new(address, cluster.clone(), schedule.clone(), random, tasks.create_spawner());
         worker.timers.set_time(now);
         let worker = Rc::new(worker);
         let scheduler = Rc::new(Scheduler::new(worker.clone(), work_scale));

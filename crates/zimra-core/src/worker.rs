@@ -7,10 +7,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::executor::LocalSpawner;
-use futures::future::{AbortHandle, LocalBoxFuture, abortable};
-use futures::task::LocalSpawn;
+use futures::future::LocalBoxFuture;
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
@@ -19,6 +16,8 @@ use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, SlotTable, Worke
 use zimra_replication::ReadTicket;
 use zimra_service::Permit;
 
+use crate::executor::Spawner;
+pub(crate) use crate::executor::TaskHandle;
 use crate::ingress::slowdown::Slowdown;
 use crate::io::ConnectionId;
 use crate::jobs::Jobs;
@@ -47,7 +46,7 @@ pub(crate) struct Worker {
     /// The permit of the client request that the running task serves.
     task_permit: Cell<Option<Permit>>,
     task_ticket: Cell<Option<TaskTicket>>,
-    spawner: LocalSpawner,
+    spawner: Spawner,
 }
 
 /// The ticket of the call that the running task executes.
@@ -57,22 +56,13 @@ pub(crate) struct TaskTicket {
     pub(crate) is_client_write: bool,
 }
 
-/// Cancels its task when dropped.
-pub(crate) struct TaskHandle(AbortHandle);
-
-impl Drop for TaskHandle {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 impl Worker {
     pub(crate) fn new(
         address: WorkerAddress,
         cluster: Arc<ClusterConfig>,
         schedule: Arc<Schedule>,
         random: ChaCha12Rng,
-        spawner: LocalSpawner,
+        spawner: Spawner,
     ) -> Self {
         Self {
             address,
@@ -180,16 +170,14 @@ impl Worker {
 
     pub(crate) fn spawn_task(&self, task: LocalBoxFuture<'static, ()>) {
         self.counters.started_tasks.increment();
-        // Spawning fails only while the core is being dropped.
-        _ = self.spawner.spawn_local_obj(task.into());
+        self.spawner.spawn_task(task);
     }
 
     pub(crate) fn spawn_cancellable_task(
         &self,
         task: impl Future<Output = ()> + 'static,
     ) -> TaskHandle {
-        let (task, handle) = abortable(task);
-        self.spawn_task(Box::pin(task.map(drop)));
-        TaskHandle(handle)
+        self.counters.started_tasks.increment();
+        self.spawner.spawn_cancellable_task(Box::pin(task))
     }
 }

@@ -87,7 +87,6 @@ mod tests {
     use std::sync::Arc;
 
     use futures::FutureExt;
-    use futures::executor::LocalPool;
     use rand::SeedableRng;
     use zimra_config::ClusterConfig;
     use zimra_protocol::{Now, SatelliteId, WorkerAddress};
@@ -99,7 +98,7 @@ mod tests {
         let cluster = Arc::new(ClusterConfig::load_dev());
         let schedule = cluster.build_schedule().unwrap().into();
         let address = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
-        let (random, spawner) = (SeedableRng::seed_from_u64(0), LocalPool::new().spawner());
+        let (random, spawner) = (SeedableRng::seed_from_u64(0), Default::default());
         let worker = Rc::new(Worker::new(address, cluster, schedule, random, spawner));
         let scheduler = Scheduler::new(worker.clone(), 1);
         let mut tasks = [2000, 1000]

@@ -162,7 +162,6 @@ impl RelayRoutes<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::executor::LocalPool;
     use rand::SeedableRng;
     use zimra_config::ClusterConfig;
     use zimra_protocol::Now;
@@ -178,7 +177,7 @@ mod tests {
         let cluster = ClusterConfig { hosts, ..ClusterConfig::load_dev() };
         let schedule = cluster.build_schedule().unwrap().into();
         let address = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
-        let (random, spawner) = (SeedableRng::seed_from_u64(0), LocalPool::new().spawner());
+        let (random, spawner) = (SeedableRng::seed_from_u64(0), Default::default());
         let worker = Worker::new(address, cluster.into(), schedule, random, spawner);
         worker.timers.set_time(Now { monotonic: MonotonicTime(NOW_US), ..Now::default() });
         worker
