@@ -55,6 +55,8 @@ impl Certificate {
             .with_no_client_auth()
             .with_cert_resolver(self);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        // Clients keep their own encrypted session state, so any number of them can resume.
+        config.ticketer = ring::Ticketer::new().expect("the system has a random generator");
         Arc::new(config).into()
     }
 
@@ -89,5 +91,72 @@ impl ResolvesServerCert for Certificate {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
 fn create_provider() -> CryptoProvider {
-    ring::default_provider()
+    // rustls selects the strongest common group. P-384 takes 13 times the CPU time of X25519, and
+    // one more round trip, because clients send no key share for it.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConfig, HandshakeKind, NamedGroup, RootCertStore};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+
+    /// Returns a server, and a function that creates a client with its own session cache.
+    fn create_endpoints() -> (TlsAcceptor, impl Fn(CryptoProvider) -> TlsConnector) {
+        let pair = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let [certificate_path, key_path] = ["chain", "key"].map(|it| directory.path().join(it));
+        fs::write(&certificate_path, pair.cert.pem()).unwrap();
+        fs::write(&key_path, pair.signing_key.serialize_pem()).unwrap();
+        let certificate = Certificate::load(TlsFiles { certificate_path, key_path }).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(pair.cert.der().clone()).unwrap();
+        let create_client = move |provider: CryptoProvider| {
+            let builder = ClientConfig::builder_with_provider(provider.into());
+            let builder = builder.with_safe_default_protocol_versions().unwrap();
+            Arc::new(builder.with_root_certificates(roots.clone()).with_no_client_auth()).into()
+        };
+        (certificate.build_acceptor(), create_client)
+    }
+
+    async fn run_handshake(
+        server: &TlsAcceptor,
+        client: &TlsConnector,
+    ) -> (HandshakeKind, NamedGroup) {
+        let (client_end, server_end) = tokio::io::duplex(1 << 16);
+        let connection = client.connect("localhost".try_into().unwrap(), client_end);
+        let (mut client, mut server) =
+            tokio::try_join!(connection, server.accept(server_end)).unwrap();
+        // The tickets precede this byte.
+        server.write_u8(0).await.unwrap();
+        client.read_u8().await.unwrap();
+        let state = client.get_ref().1;
+        (state.handshake_kind().unwrap(), state.negotiated_key_exchange_group().unwrap().name())
+    }
+
+    #[tokio::test]
+    async fn client_that_also_offers_p384_gets_its_first_group() {
+        use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+        let (server, create_client) = create_endpoints();
+        for kx_groups in [vec![X25519, SECP256R1, SECP384R1], vec![SECP256R1, SECP384R1]] {
+            let expected = (HandshakeKind::Full, kx_groups[0].name());
+            let client = create_client(CryptoProvider { kx_groups, ..create_provider() });
+            assert_eq!(run_handshake(&server, &client).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn more_clients_resume_than_a_session_cache_holds() {
+        let (server, create_client) = create_endpoints();
+        let clients = Vec::from_iter((0..300).map(|_| create_client(create_provider())));
+        for expected in [HandshakeKind::Full, HandshakeKind::Resumed] {
+            for client in &clients {
+                assert_eq!(run_handshake(&server, client).await.0, expected);
+            }
+        }
+    }
 }

@@ -11,6 +11,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Router, middleware};
 use futures::future::OptionFuture;
+use socket2::SockRef;
 use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 use tower_http::cors::{AllowHeaders, AllowMethods, AllowOrigin, CorsLayer};
@@ -78,7 +79,7 @@ impl Terminal {
             None if permits_plaintext(address) => None,
             None => return Err(BindError::TlsRequired(address)),
         };
-        let (address, listener) = TcpListener::bind(address)
+        let (address, listener) = bind_listener(address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|error| BindError::Listen(address, error))?;
         let router = routes::build_router(client.clone()).merge(web::build_router());
@@ -113,6 +114,13 @@ impl Terminal {
         tokio::join!(connections.accept_connections(listener), reloading);
         Ok(())
     }
+}
+
+/// Has the longest backlog that the kernel permits. A client that finds it full waits for a second.
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    SockRef::from(&listener).listen(i32::MAX)?;
+    Ok(listener)
 }
 
 fn permits_plaintext(address: SocketAddr) -> bool {
@@ -200,7 +208,19 @@ fn add_middleware(router: Router, client: Client) -> Router {
 
 #[cfg(test)]
 mod tests {
-    use super::permits_plaintext;
+    use std::net::TcpStream;
+
+    use super::*;
+
+    #[test]
+    fn burst_of_connections_waits_in_the_backlog() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        for index in 0..500 {
+            let result = TcpStream::connect_timeout(&address, Duration::from_secs(10));
+            assert!(result.is_ok(), "connection {index}: {result:?}");
+        }
+    }
 
     #[test]
     fn only_loopback_permits_plaintext() {
