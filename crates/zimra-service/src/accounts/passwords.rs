@@ -5,6 +5,8 @@
 use std::collections::BTreeSet;
 
 use argon2::{Algorithm, Argon2, Params, Version};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use subtle::ConstantTimeEq;
 use unicode_normalization::UnicodeNormalization;
 use zimra_config::PasswordHashConfig;
@@ -178,12 +180,19 @@ impl<'a> WriteOperation<'a> for PasswordChange<'a> {
         let Caller { service, account, session_number, key, .. } = caller;
         let stored_hash = get_confirmation_hash(caller)?;
         let normalized = normalize_new_password(self.password)?;
-        let password = hash_password(service, normalized, derive_salt(caller)).await?;
-        let write = match key {
-            Some(key) => Some(self.compute_fingerprint(caller, key, password, stored_hash).await?),
+        let confirmation = key.map(|_| hash_confirmation(caller, self.current_password));
+        let (password, confirmation, (check, _)) = futures::try_join!(
+            hash_password(service, normalized, derive_salt(caller)),
+            OptionFuture::from(confirmation).map(Option::transpose),
+            verify_password(service, self.current_password, stored_hash),
+        )?;
+        let write = match key.zip(confirmation) {
+            Some((key, confirmation)) => {
+                let hashes = [password, confirmation, stored_hash];
+                Some(self.compute_fingerprint(caller, key, hashes).await?)
+            }
             None => None,
         };
-        let (check, _) = verify_password(service, self.current_password, stored_hash).await?;
         let command =
             ChangePassword { index: account.index, session_number, check, password, write };
         service.advance_clock(account.cell);
@@ -193,7 +202,8 @@ impl<'a> WriteOperation<'a> for PasswordChange<'a> {
 }
 
 impl PasswordChange<'_> {
-    /// Returns the fingerprint, which covers both passwords. `new_hash` is that of the new one.
+    /// Returns the fingerprint, which covers both passwords. `new_hash` is that of the new one, and
+    /// `confirmation` that of the current one with the same salt.
     ///
     /// The first copy may have had the cost of `stored_hash`, or of a hash before it. Versions up to
     /// 0.4.0 also covered only the new password, with a salt that a restore changed, and those up to
@@ -202,15 +212,13 @@ impl PasswordChange<'_> {
         &self,
         Caller { service, account, .. }: Caller<'_>,
         key: &IdempotencyKey,
-        new_hash: PasswordHash,
-        stored_hash: PasswordHash,
+        [new_hash, confirmation, stored_hash]: [PasswordHash; 3],
     ) -> Result<WriteFingerprint, Error> {
         let Self { current_password, password } = *self;
         let check_key = |write| -> Result<_, Error> {
             let state = service.host.read_cell(account.cell)?;
             Ok(state.accounts.is_repeated_write(account.index, Some(write)))
         };
-        let confirmation = compute_hash(service, current_password.clone(), new_hash).await?;
         let write = WriteFingerprint::new(key, &PASSWORD_TARGET, &(new_hash, confirmation));
         if check_key(write)?.is_ok() {
             return Ok(write);

@@ -3,6 +3,7 @@
 //! A sign-up commits the account before it claims the handle, so a handle never names a missing
 //! account. The account's cell cleans up after one that is interrupted in between, or loses the handle.
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Location, LocationError};
 use zimra_protocol::api::{Credentials, Password, Response, SessionInfo};
@@ -63,8 +64,11 @@ pub(super) async fn sign_up(
 ) -> Result<Credentials, Error> {
     let handle = normalize_handle(handle)?;
     let new_password = normalize_new_password(password)?;
-    admit_sign_up(service, source.terminal).await?;
-    if let Some(owner) = service.host.look_up_handle(&handle).await? {
+    let admission = admit_sign_up(service, source.terminal)?;
+    // The lookup shares the round trip of the admission, whose refusal comes first.
+    let lookup = service.host.look_up_handle(&handle).map(Ok);
+    let ((), owner) = futures::try_join!(admission, lookup)?;
+    if let Some(owner) = owner? {
         return repeat_sign_up(service, source, owner, password).await;
     }
     let hash = hash_password(service, new_password, service.generate_random_bytes());

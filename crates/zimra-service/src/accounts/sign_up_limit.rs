@@ -3,6 +3,7 @@
 //! The voters of one directory shard each count all sign-ups of a terminal, and the first answer decides. So
 //! the limit survives handoffs, and two of the three can fail without delaying a sign-up.
 
+use futures::FutureExt;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::select_bucket;
@@ -25,15 +26,19 @@ pub(super) struct SignUpBuckets {
     local: RateLimiter<u64>,
 }
 
-/// Returns `RateLimited` if `terminal` has exceeded its limit.
-pub(super) async fn admit_sign_up(service: &Service, terminal: u64) -> Result<(), Error> {
+/// Returns `RateLimited` if `terminal` has exceeded its limit: at once if this worker knows that, or
+/// else from the future.
+pub(super) fn admit_sign_up(
+    service: &Service,
+    terminal: u64,
+) -> Result<impl Future<Output = Result<(), Error>>, Error> {
     take_token(service, &service.accounts.sign_ups.local, terminal)?;
     let shard = select_bucket(terminal, service.cluster.directory_shard_count);
     let calls = service.host.list_directory_voters(shard).into_iter().map(|satellite| {
         let address = WorkerAddress { satellite, worker: 0 };
         Box::pin(service.call_worker(address, CountSignUp(terminal), CallOptions::default()))
     });
-    select_ok(calls).await.map_or(Ok(()), |(verdict, _)| verdict)
+    Ok(select_ok(calls).map(|reply| reply.map_or(Ok(()), |(verdict, _)| verdict)))
 }
 
 pub(super) fn count_sign_up(service: &Service, call: &CountSignUp) -> Result<(), Error> {
