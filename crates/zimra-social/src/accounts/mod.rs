@@ -92,6 +92,11 @@ impl Accounts {
         self.accounts.get(index)
     }
 
+    /// Starts loading whether the account with `index` is suspended or deleted.
+    pub(crate) fn prefetch_status(&self, index: u32) {
+        self.get(index).map(|account| crate::prefetch_value(&account.is_suspended));
+    }
+
     /// Returns the account with `index`, unless it is hidden from other accounts.
     pub fn get_visible(&self, index: u32) -> Option<&Account> {
         self.get(index).filter(|account| !account.is_suspended)

@@ -11,7 +11,7 @@ use crate::command::SendTarget;
 use crate::streams::{Append, AppendOutcome, Record, StreamKey, Streams};
 use crate::{CellState, Effects, PrefetchBatch, Rules};
 
-/// Starts loading the streams and inboxes that a batch of sends accesses, except groups' inboxes.
+/// Starts loading the streams, accounts and inboxes that a batch of sends accesses, except groups' inboxes.
 pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, SendTarget)>) {
     let (mut streams, mut inboxes) = (PrefetchBatch::new(), PrefetchBatch::new());
     for (state, target) in targets {
@@ -22,7 +22,10 @@ pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, S
                 streams.push((&state.streams, conversation.into()));
                 if let ConversationKey::Direct(lower, higher) = conversation {
                     let members = [lower, higher].into_iter().filter(|it| it.cell == state.cell);
-                    inboxes.extend(members.map(|member| locate_inbox(member.index)));
+                    for member in members {
+                        state.accounts.prefetch_status(member.index);
+                        inboxes.push(locate_inbox(member.index));
+                    }
                 }
             }
         }
