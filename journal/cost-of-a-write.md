@@ -66,6 +66,6 @@ fail or omit its numbers, which was [a bug](open-intent-failed-a-list.md). Two c
 | Sign-up | 157-189 | The lookup of the handle shares the round trip of the rate limit. |
 | Password change | 101-117 | Its three hashes run at the same time. |
 | Sign-in | 79-83 | None. Each of its four steps needs the result of the one before. |
-| Follow | 37-67 | None. A third is the optional wait for the follower count. |
+| Follow | 37-67 | None. About a third is the optional wait for the follower count. |
 
 I guessed that page faults were a quarter of a hash, and would have reused its 19 MiB. They were 2%.
