@@ -22,6 +22,8 @@ pub(crate) enum SampleKind {
     /// From a celebrity's post, numbered across the scenario, to one follower's sight of it.
     FanOut(u16),
     Other,
+    /// From the first reconnect after an outage until one queued write was stored, with all repeats.
+    QueuedWrite,
 }
 
 impl SampleKind {

@@ -167,6 +167,15 @@ impl Session {
         Some(())
     }
 
+    /// Sends a message at `time` that was written during an outage, which ended from `earliest_end` on.
+    pub(super) fn start_queued_send(&self, time: Timestamp, earliest_end: Timestamp) -> Option<()> {
+        let mut random = SmallRng::from_rng(&mut *self.random.borrow_mut());
+        let (label, operation) = self.create_send(Action::SendMessage, time, &mut random)?;
+        let write = self.device.clone().store_queued_write(label, operation, earliest_end);
+        self.device.get_generator().tasks.spawn_local(write);
+        Some(())
+    }
+
     /// Returns the list's `since_cursor`.
     pub(super) async fn list_conversations(&self, label: Label) -> Option<Cursor> {
         let (position, limit) = (SyncPosition::Newest, DEFAULT_PAGE_ITEMS);

@@ -164,7 +164,7 @@ impl Session {
                     time = outage.interval.end;
                     clock::sleep_until(time).await;
                     for _ in 0..outage.queued_write_count {
-                        self.start_action(Action::SendMessage, time);
+                        self.start_queued_send(time, outage.earliest_end);
                     }
                 }
                 _ => break,

@@ -26,6 +26,8 @@ pub(super) struct Terminal {
     region: Option<String>,
     /// An upper bound on the product of the multipliers of the phases.
     pub(super) peak_multiplier: f64,
+    /// When this terminal reconnects within the spread of an outage, from 0 to 1.
+    spread_share: f64,
     client: RefCell<Option<Rc<LocalClient>>>,
 }
 
@@ -44,6 +46,7 @@ impl Terminal {
             workload,
             region: region.map(String::from),
             peak_multiplier: generator.plan.scenario.load.get_peak_multiplier(region),
+            spread_share: random::create_rng(generator.plan.scenario.seed, ("spread", id)).random(),
             client: RefCell::default(),
         });
         generator.tasks.spawn_local(terminal.clone().run_workload());
@@ -81,7 +84,7 @@ impl Terminal {
     /// Returns the first outage of the ground link that ends after `time`, within the run.
     pub(super) fn find_next_outage(&self, time: Timestamp) -> Option<Outage> {
         let Generator { plan, measurement, .. } = &*self.generator;
-        plan.scenario.load.find_next_outage(self.get_region(), measurement, time)
+        plan.scenario.load.find_next_outage(self.get_region(), measurement, self.spread_share, time)
     }
 
     pub(super) fn create_rng(&self, label: impl std::hash::Hash) -> SmallRng {

@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use zimra_protocol::PostId;
 use zimra_protocol::api::{ConversationRequest, Message, Operation, PostRequest, Response};
+use zimra_protocol::{PostId, Timestamp};
 
 use super::device::{Device, Label};
 use crate::clock;
 use crate::random::{generate_text, sample_interval};
+use crate::samples::{Sample, SampleKind};
 use crate::scenario::Load;
 
 /// About one local write, so that a retry arrives before, during or after the first commit.
 const MAX_ABANDON_DELAY: Duration = Duration::from_millis(30);
+/// An application repeats a queued write after its retry delay, and no sooner than this.
+const MIN_REPEAT_DELAY: Duration = Duration::from_secs(1);
 
 /// What happens to one write apart from its request.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -65,6 +68,31 @@ impl Device {
             self.execute_request(Some(label.to_follow_up()), duplicate).await.ok()?;
         }
         Some(())
+    }
+
+    /// Repeats a write after each retry signal, as an application's outbox does, until the load ends.
+    pub(super) async fn store_queued_write(
+        self,
+        mut label: Label,
+        operation: Operation,
+        earliest_end: Timestamp,
+    ) {
+        let (request, generator) = (self.create_request(operation), self.get_generator());
+        let total = Label { kind: SampleKind::QueuedWrite, scheduled_at: earliest_end, ..label };
+        let error = loop {
+            let error = self.execute_request(Some(label), request.clone()).await.err();
+            let Some(signal) = error.as_ref().filter(|it| it.code.is_retryable()) else {
+                break error;
+            };
+            let delay = Duration::from_millis(signal.retry_after_ms.into()).max(MIN_REPEAT_DELAY);
+            if clock::get_time() + delay >= generator.measurement.end {
+                break error;
+            }
+            tokio::time::sleep(delay).await;
+            label = label.to_follow_up();
+        };
+        let error = error.map(|error| error.code);
+        generator.write_sample(&Sample { error, ..self.create_sample(total, clock::get_time()) });
     }
 
     async fn wait_before_repeat(&self, random: &mut SmallRng) -> Option<()> {

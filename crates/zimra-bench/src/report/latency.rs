@@ -46,9 +46,11 @@ fn list_classes(kind: SampleKind) -> &'static [&'static str] {
         SampleKind::FirstLoad => &["first_load"],
         SampleKind::HistoryPage => &["history_page"],
         SampleKind::RelationChange => &["relation_change"],
-        SampleKind::BulkSend | SampleKind::SignIn | SampleKind::FanOut(_) | SampleKind::Other => {
-            &[]
-        }
+        SampleKind::BulkSend
+        | SampleKind::QueuedWrite
+        | SampleKind::SignIn
+        | SampleKind::FanOut(_)
+        | SampleKind::Other => &[],
     }
 }
 
@@ -255,7 +257,8 @@ impl<'a> LatencyAnalysis<'a> {
             (self.observations.plan, sample.scheduled_at - RECONNECT_BURST_DURATION);
         let region =
             self.timeline.get_cell(self.timeline.get_terminal_cell(sample.terminal)).region;
-        let outage = plan.scenario.load.find_next_outage(region, &plan.get_measurement(), start);
+        let outage =
+            plan.scenario.load.find_next_outage(region, &plan.get_measurement(), 0.0, start);
         outage.is_some_and(|outage| outage.interval.end <= sample.scheduled_at)
     }
 

@@ -216,7 +216,7 @@ fn list_load_disturbances(
     let (load, measurement) =
         (&observations.plan.scenario.load, observations.plan.get_measurement());
     let overloads = load.list_phases(region).filter(|phase| phase.is_overload);
-    let find_outage = |time| Some(load.find_next_outage(region, &measurement, time)?.interval);
+    let find_outage = |time| Some(load.find_next_outage(region, &measurement, 1.0, time)?.interval);
     std::iter::successors(find_outage(measurement.start), |outage| find_outage(outage.end))
         .chain(overloads.map(|phase| phase.get_interval(measurement.start)))
         .map(|interval| interval.start..interval.end + RECOVERY_TIME)

@@ -43,6 +43,8 @@ struct Results {
     local_send: Distribution,
     feed_load: Distribution,
     sign_in: Distribution,
+    queued_write: Distribution,
+    unstored_write_count: u64,
 }
 
 merge_fields!(Results {
@@ -52,7 +54,9 @@ merge_fields!(Results {
     send,
     local_send,
     feed_load,
-    sign_in
+    sign_in,
+    queued_write,
+    unstored_write_count
 });
 
 pub(super) struct WindowAnalysis<'a> {
@@ -75,8 +79,8 @@ impl<'a> WindowAnalysis<'a> {
         });
         let reconnects = scenario.load.disconnects.iter().enumerate().map(|(number, it)| Window {
             prefix: format!("reconnects.{number}"),
-            intervals: (it.list_outages(&measurement))
-                .map(|outage| outage.interval.end..outage.interval.end + RECOVERY_TIME)
+            intervals: (it.list_outages(&measurement, 1.0))
+                .map(|outage| outage.earliest_end..outage.interval.end + RECOVERY_TIME)
                 .collect(),
             region: it.region.as_deref(),
             ..Window::default()
@@ -153,13 +157,15 @@ impl<'a> WindowAnalysis<'a> {
 
 impl Results {
     fn add_sample(&mut self, &Sample { kind, latency, error, .. }: &Sample) {
-        use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, SignIn};
+        use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, QueuedWrite, SignIn};
         if kind.is_main_operation() {
             self.offered_count += 1;
             self.goodput_count += u64::from(error.is_none() && latency <= GOODPUT_TIMEOUT);
             self.error_count += u64::from(error.is_some());
         }
         match kind {
+            QueuedWrite if error.is_some() => self.unstored_write_count += 1,
+            QueuedWrite => self.queued_write.add_sample(latency),
             _ if error.is_some() => {}
             LocalSend => {
                 self.send.add_sample(latency);
@@ -181,11 +187,13 @@ impl Results {
             let rate = count as f64 / duration.as_secs_f64();
             metrics.set_value(format!("{prefix}.{name}_per_s"), rate);
         }
+        metrics.set_value(format!("{prefix}.unstored_writes"), self.unstored_write_count as f64);
         for (name, distribution) in [
             ("send", &self.send),
             ("local_send", &self.local_send),
             ("feed_load", &self.feed_load),
             ("sign_in", &self.sign_in),
+            ("queued_write", &self.queued_write),
         ] {
             metrics.set_distribution(&format!("{prefix}.{name}"), distribution);
         }

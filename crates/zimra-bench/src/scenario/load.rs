@@ -135,7 +135,10 @@ pub(crate) struct Disconnect {
     pub(crate) duration_s: Seconds,
     /// Repeats the outage with this period, like a flapping link.
     pub(crate) interval_s: Option<Seconds>,
-    /// The messages that each session sends as soon as an outage ends.
+    /// The time over which the terminals reconnect, after `duration_s`.
+    #[serde(default)]
+    pub(crate) spread_s: Seconds,
+    /// The messages that each session sends as soon as an outage ends, and repeats until they are stored.
     #[serde(default)]
     pub(crate) queued_write_count: u16,
 }
@@ -143,6 +146,8 @@ pub(crate) struct Disconnect {
 /// One occurrence of a [`Disconnect`].
 pub(crate) struct Outage {
     pub(crate) interval: Range<Timestamp>,
+    /// The end of `interval` for the first terminal that reconnects.
+    pub(crate) earliest_end: Timestamp,
     pub(crate) queued_write_count: u16,
 }
 
@@ -162,17 +167,21 @@ impl Load {
         self.list_phases(region).map(|phase| get_bound(phase.at_s.0)).fold(1.0, f64::max)
     }
 
-    /// Returns the first outage of `region` that ends after `now` and starts within `measurement`.
+    /// Returns the first outage of `region` that ends after `now` and starts within `measurement`, for
+    /// a terminal that reconnects after `spread_share` of the spread.
     pub(crate) fn find_next_outage(
         &self,
         region: Option<&str>,
         measurement: &Range<Timestamp>,
+        spread_share: f64,
         now: Timestamp,
     ) -> Option<Outage> {
         self.disconnects
             .iter()
             .filter(|disconnect| is_in_scope(disconnect.region.as_deref(), region))
-            .filter_map(|it| it.list_outages(measurement).find(|outage| outage.interval.end > now))
+            .filter_map(|it| {
+                it.list_outages(measurement, spread_share).find(|outage| outage.interval.end > now)
+            })
             .min_by_key(|outage| outage.interval.start)
     }
 }
@@ -215,8 +224,9 @@ impl Phase {
 impl Disconnect {
     pub(super) fn validate(&self) -> Result<()> {
         ensure!(
-            self.interval_s.is_none_or(|interval| interval.0 >= self.duration_s.0 + 0.01),
-            "`interval_s` of a disconnect must exceed its `duration_s` by at least 0.01"
+            self.interval_s
+                .is_none_or(|interval| interval.0 >= self.duration_s.0 + self.spread_s.0 + 0.01),
+            "`interval_s` of a disconnect must exceed its `duration_s` and `spread_s` by at least 0.01"
         );
         Ok(())
     }
@@ -224,13 +234,19 @@ impl Disconnect {
     pub(crate) fn list_outages(
         &self,
         measurement: &Range<Timestamp>,
+        spread_share: f64,
     ) -> impl Iterator<Item = Outage> {
         let first = measurement.start + self.at_s.to_duration();
         std::iter::successors(Some(first), |time| Some(*time + self.interval_s?.to_duration()))
             .take_while(|time| *time < measurement.end)
-            .map(|time| Outage {
-                interval: time..time + self.duration_s.to_duration(),
-                queued_write_count: self.queued_write_count,
+            .map(move |time| {
+                let earliest_end = time + self.duration_s.to_duration();
+                let end = earliest_end + self.spread_s.to_duration().mul_f64(spread_share);
+                Outage {
+                    interval: time..end,
+                    earliest_end,
+                    queued_write_count: self.queued_write_count,
+                }
             })
     }
 }
