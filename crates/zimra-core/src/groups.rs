@@ -18,10 +18,10 @@ use zimra_social::CellState;
 use crate::group_state::GroupState;
 use crate::ingress::unconfirmed_reads::UnconfirmedReads;
 use crate::placement::witnesses::create_witness_sorter;
-use crate::proposals::{ProposalResult, Proposals};
+use crate::proposals::{ProposalResult, Proposals, Urgency};
 use crate::rpc::failovers::Failovers;
 use crate::rpc::wire::{Holder, Resolution, Target};
-use crate::worker::{TaskTicket, Worker};
+use crate::worker::Worker;
 
 /// A cell takes no new write while its outbox has this many unsettled entries, about 50 MB.
 const MAX_OUTBOX_LENGTH: usize = 1024 * 1024;
@@ -264,13 +264,17 @@ impl Groups {
         command: Bytes,
         priority: Priority,
     ) -> impl Future<Output = Result<ProposalResult, Error>> + use<> {
+        let task_ticket = self.worker.get_task_ticket();
+        let confirmation = (task_ticket.filter(|it| it.ticket.group == group))
+            .and_then(|it| self.engine.borrow().check_ticket(it.ticket));
+        let urgency = match task_ticket {
+            _ if priority == Priority::Bulk => Urgency::Background,
+            Some(it) if !it.is_client_write || confirmation.is_some() => Urgency::Continuation,
+            _ => Urgency::Request,
+        };
         // The running call may have checked an old state, under a lease before the current one.
-        let is_stale =
-            self.worker.get_task_ticket().is_some_and(|TaskTicket { ticket, .. }| {
-                ticket.group == group && self.engine.borrow().check_ticket(ticket) == Some(false)
-            });
-        let proposal = (!is_stale)
-            .then(|| self.proposals.borrow_mut().queue_command(group, command, priority));
+        let proposal = (confirmation != Some(false))
+            .then(|| self.proposals.borrow_mut().queue_command(group, command, urgency));
         async move { proposal.ok_or(ErrorCode::NotHolder)?.await }
     }
 

@@ -102,10 +102,6 @@ impl Host for WorkerHost {
         })
     }
 
-    fn expedite_round(&self) {
-        self.groups.proposals.borrow_mut().expedite_round();
-    }
-
     fn call_cell(
         &self,
         cell: CellId,

@@ -5,6 +5,9 @@
 //! whatever its size. So rounds are `commit_interval_ms` apart, and a command that no user waits for
 //! joins the next round or heartbeat. After an idle interval, a command does not wait.
 //!
+//! A request has one such batching delay. Its later commands wait only while the last round is likely
+//! to be in flight.
+//!
 //! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
 //! one's entries arrive, so that both share a sync. Cores that share a thread start their rounds
 //! together, with [`Proposals::join_round`].
@@ -16,7 +19,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime, Priority};
+use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime};
 use zimra_replication::{Engine, ProposalId, ProposeError};
 use zimra_social::Outcome;
 
@@ -32,6 +35,20 @@ const BACKGROUND_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const EARLIEST_ROUND_PERCENT: u32 = 60;
 /// The part of its interval for which a round waits for such a sync, if the last round shared one.
 const LATEST_ROUND_PERCENT: u32 = 130;
+/// The part of its interval after which a round with an [`Urgency::Continuation`] starts.
+const CONTINUATION_ROUND_PERCENT: u32 = 40;
+
+/// Who waits for a command.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// No user.
+    #[default]
+    Background,
+    /// A request that has not been batched yet.
+    Request,
+    /// A request that has already waited for a commit or a confirmation, here or in another cell.
+    Continuation,
+}
 
 pub(crate) enum ProposalResult {
     Activated,
@@ -56,7 +73,8 @@ pub(crate) struct Proposals {
     round_interval: Duration,
     queued: Vec<(GroupId, Bytes, ResultSender)>,
     queued_bytes: usize,
-    has_urgent_command: bool,
+    /// The highest of the queued commands.
+    urgency: Urgency,
     last_round_at: MonotonicTime,
     was_sync_shared: bool,
     in_flight: FxHashMap<ProposalId, (LeaseNumber, ResultSender)>,
@@ -88,11 +106,11 @@ impl Proposals {
         &mut self,
         group: GroupId,
         command: Bytes,
-        priority: Priority,
+        urgency: Urgency,
     ) -> impl Future<Output = Result<ProposalResult, Error>> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.queued_bytes += command.len();
-        self.has_urgent_command |= priority < Priority::Bulk;
+        self.urgency = self.urgency.max(urgency);
         self.queued.push((group, command, sender));
         receiver.map(|result| result.unwrap_or_else(|_| Err(ErrorCode::NotHolder.into())))
     }
@@ -108,10 +126,12 @@ impl Proposals {
             return Some(now);
         }
         let next_heartbeat = engine.get_next_heartbeat();
-        if !self.has_urgent_command && self.queued_bytes < FULL_ROUND_BYTES {
+        if self.urgency == Urgency::Background && self.queued_bytes < FULL_ROUND_BYTES {
             return Some(next_heartbeat.min(self.last_round_at + BACKGROUND_IDLE_INTERVAL));
         }
-        let percent = if engine.has_log_batch() || next_heartbeat <= now {
+        let percent = if self.urgency == Urgency::Continuation {
+            CONTINUATION_ROUND_PERCENT
+        } else if engine.has_log_batch() || next_heartbeat <= now {
             EARLIEST_ROUND_PERCENT
         } else if self.was_sync_shared {
             LATEST_ROUND_PERCENT
@@ -128,7 +148,8 @@ impl Proposals {
         }
         let earliest_start =
             self.last_round_at + self.round_interval * EARLIEST_ROUND_PERCENT / 100;
-        (has_log_batch && self.has_urgent_command && earliest_start <= now).then_some(Round::Early)
+        (has_log_batch && self.urgency > Urgency::Background && earliest_start <= now)
+            .then_some(Round::Early)
     }
 
     /// Makes all commands of the turn at `now` due. Returns whether any is queued.
@@ -156,10 +177,8 @@ impl Proposals {
             counters.commit_rounds.increment();
             self.was_sync_shared = engine.has_log_batch();
         }
-        let Proposals {
-            queued, queued_bytes, has_urgent_command, last_round_at, in_flight, ..
-        } = self;
-        (*queued_bytes, *has_urgent_command, *last_round_at) = (0, false, now);
+        let Proposals { queued, queued_bytes, urgency, last_round_at, in_flight, .. } = self;
+        (*queued_bytes, *urgency, *last_round_at) = (0, Urgency::Background, now);
         let mut is_any_refused = false;
         for (group, command, sender) in queued.drain(..) {
             counters.proposals.increment();
@@ -188,14 +207,34 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn core_joins_the_round_or_the_sync_of_another_core() {
-        let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
+    fn to_time(time_ms: u64) -> MonotonicTime {
+        MonotonicTime(time_ms * 1000)
+    }
+
+    /// The last round was at 100 ms, and the interval is 10 ms.
+    fn create_proposals() -> (Proposals, Engine<GroupState>) {
         let engine =
             Engine::new(Default::default(), SatelliteId(0), 0, Vec::new(), to_time(900)).unwrap();
         let mut proposals = Proposals::new(Duration::from_millis(10));
         assert!(!proposals.join_round(to_time(100), Round::Started(false)));
-        drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Priority::Interactive));
+        (proposals, engine)
+    }
+
+    #[test]
+    fn most_urgent_command_sets_the_deadline() {
+        use Urgency::{Background, Continuation, Request};
+        let (mut proposals, engine) = create_proposals();
+        let deadlines = [Background, Request, Continuation, Request].map(|urgency| {
+            drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), urgency));
+            proposals.get_round_deadline(to_time(101), &engine).unwrap()
+        });
+        assert_eq!(deadlines, [300, 110, 104, 104].map(to_time));
+    }
+
+    #[test]
+    fn core_joins_the_round_or_the_sync_of_another_core() {
+        let (mut proposals, engine) = create_proposals();
+        drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Urgency::Request));
         assert_eq!(proposals.get_round_deadline(to_time(101), &engine), Some(to_time(110)));
 
         assert_eq!(proposals.find_round(to_time(105), true), None);

@@ -70,9 +70,6 @@ pub trait Host {
         priority: Priority,
     ) -> LocalBoxFuture<'static, Result<(Outcome, Receipt), Error>>;
 
-    /// Makes the commands of this turn start their commit without waiting for others.
-    fn expedite_round(&self);
-
     /// Runs [`crate::Service::handle_cell_call`] at least once on the holder of `cell`, following
     /// handoffs and failovers. It fails with `OutcomeUnknown` after `options.timeout`.
     fn call_cell(

@@ -1,11 +1,8 @@
 //! Sending and listing messages.
 
 use serde::{Deserialize, Serialize};
-use zimra_orbit::Location;
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response, SendOptions};
-use zimra_protocol::{
-    AccountKey, CellId, ConversationId, ConversationKey, Error, ErrorCode, Timestamp,
-};
+use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode, Timestamp};
 use zimra_social::messaging::{
     AppendMessage, Content, Preview, RefuseMessage, View, build_sender_preview, decode_content,
     find_peer_names, get_view, list_unchecked_recipients, needs_deletion_check,
@@ -23,9 +20,6 @@ use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::check_limit;
 use crate::writes::{Caller, NewRecord, WriteOperation};
-
-/// Up to this distance, a send has the latency target of a local one, whatever its route.
-const LOCAL_DISTANCE_KM: f64 = 300.0;
 
 /// Asks a conversation's home cell to append a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,9 +166,6 @@ pub(super) async fn store_message(
     let (conversation, cell, sender) = (message.0, message.0.get_home_cell(), message.1.sender);
     let deletion_count =
         service.host.read_cell(cell)?.messaging.conversations.get_deletion_count(conversation);
-    if is_neighbour_in_other_plane(service, cell, sender.cell) {
-        service.host.expedite_round();
-    }
     let recipients =
         list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
     let StoredRecord { sequence, record, receipt } = if recipients.is_empty() {
@@ -197,15 +188,6 @@ pub(super) async fn store_message(
     }
     let preview = build_sender_preview(&state, conversation, sender, &view);
     Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt, preview })
-}
-
-/// While a city changes plane, its sends between the two planes spend half of their latency target
-/// on the route. They are too few to cost many syncs if they wait for no batch.
-fn is_neighbour_in_other_plane(service: &Service, cell: CellId, other: CellId) -> bool {
-    let get_plane = |satellite| service.schedule.get_constellation().get_plane(satellite);
-    get_plane(service.host.locate_cell(other)) != get_plane(service.address.satellite)
-        && (Location::from_cell(cell).zip(Location::from_cell(other)))
-            .is_some_and(|(first, second)| first.measure_distance_km(second) <= LOCAL_DISTANCE_KM)
 }
 
 pub(super) async fn list_messages(

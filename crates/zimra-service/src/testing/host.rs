@@ -121,10 +121,6 @@ impl Host for TestHost {
         result.map_err(|_| ErrorCode::NotHolder.into()).boxed_local()
     }
 
-    fn expedite_round(&self) {
-        self.world.expedited_round_count.update(|count| count + 1);
-    }
-
     fn call_cell(&self, cell: CellId, call: CellCall, options: CallOptions) -> Pending<CellReply> {
         let (local, remote) = (self.world.clone(), self.world.clone());
         let handle = async move |call| {

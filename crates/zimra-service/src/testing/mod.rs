@@ -238,10 +238,6 @@ impl TestCluster {
         self.world.is_background_work_stalled.set(true);
     }
 
-    pub(crate) fn count_expedited_rounds(&self) -> u32 {
-        self.world.expedited_round_count.get()
-    }
-
     /// Returns the size of all commands of all cells so far.
     pub(crate) fn count_proposed_bytes(&self) -> usize {
         self.world.proposed_bytes.get()

@@ -82,7 +82,6 @@ pub(super) struct World {
     pub(super) slow_cells: RefCell<BTreeMap<CellId, (Duration, MonotonicTime)>>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
-    pub(super) expedited_round_count: Cell<u32>,
     pub(super) proposed_bytes: Cell<usize>,
     pub(super) proposal_counts: RefCell<BTreeMap<CellId, usize>>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
@@ -117,7 +116,6 @@ impl World {
             delayed_messages: RefCell::default(),
             slow_cells: RefCell::default(),
             background_delay: Cell::default(),
-            expedited_round_count: Cell::default(),
             proposed_bytes: Cell::default(),
             proposal_counts: RefCell::default(),
             is_hedge_budget_empty: Cell::new(false),

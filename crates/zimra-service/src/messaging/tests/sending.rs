@@ -3,7 +3,6 @@
 use std::pin::pin;
 
 use futures::future::{Either, join_all, select};
-use zimra_protocol::SatelliteId;
 use zimra_protocol::api::MessageContent;
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 
@@ -56,22 +55,6 @@ fn r12_send_is_stored_once_whenever_either_lease_is_lost() {
         assert_eq!(to_message(result.unwrap()).sequence, sequence);
         let row = &far.list_conversations(SyncPosition::Newest, 1).items[0];
         assert_eq!((row.last_sequence, row.unread_count), (sequence, 0));
-    }
-}
-
-#[test]
-fn only_a_local_send_between_planes_skips_the_commit_interval() {
-    // The `dev` constellation has 8 satellites in each plane.
-    let ibadan = (7.38, 3.90);
-    for (home, satellite, expected_count) in [(ibadan, 2, 0), (ibadan, 9, 1), (DHAKA, 9, 0)] {
-        let cluster = create_cluster();
-        let creator = TestUser::sign_up(&cluster, "amara", LAGOS);
-        let sender = TestUser::sign_up(&cluster, "bashir", home);
-        let conversation_id = creator.create_conversation(&[sender], Some("Group")).unwrap();
-        cluster.move_lease_to(creator.key.cell, SatelliteId(1));
-        cluster.move_lease_to(sender.key.cell, SatelliteId(satellite));
-        sender.send_text(conversation_id, "hello").unwrap();
-        assert_eq!(cluster.count_expedited_rounds(), expected_count);
     }
 }
 
