@@ -49,9 +49,12 @@ pub struct ClusterConfig {
     /// time, and the most populous regions over northbound and southbound satellites.
     pub phase_offsets: bool,
     /// Cells with one ancestor at this H3 resolution have the same owners and worker, so that one terminal
-    /// serves them all without forwarding. The default, 5, groups no cells, because a zone's
-    /// cells hand off at once. Use 3 with city gateways; see journal/city-gateways.md.
+    /// serves them all without forwarding. The default, 5, groups no cells, so that workers have
+    /// equal loads. Use 3 with city gateways; see journal/city-gateways.md.
     pub zone_resolution: u8,
+    /// Cells with one ancestor at this H3 resolution have the same owners, whatever their workers. A
+    /// send between them then stays on one satellite; see journal/one-batching-delay.md.
+    pub owner_resolution: u8,
     /// A cell is handed to every satellite of a plane (1), or to every second or third. A stride of
     /// `n` moves `n` times fewer bytes, but makes every commit's round trip `n` times as long and
     /// needs a lower minimum elevation. Raise it only if link bandwidth is the limit; see
@@ -90,6 +93,7 @@ impl ClusterConfig {
             time_scale: self.time_scale,
             phase_offsets: self.phase_offsets,
             zone_resolution: self.zone_resolution,
+            owner_resolution: self.owner_resolution,
             handoff_stride: self.handoff_stride,
             host_count: self.hosts.len(),
             host_strides: self.host_strides,

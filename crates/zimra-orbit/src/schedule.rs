@@ -28,6 +28,8 @@ pub struct ScheduleParameters {
     pub phase_offsets: bool,
     /// Cells with one ancestor at this H3 resolution form a zone, and have the same tenures.
     pub zone_resolution: u8,
+    /// Zones with one ancestor at this H3 resolution have the same tenures too.
+    pub owner_resolution: u8,
     /// The number of slots between consecutive owners of a cell.
     pub handoff_stride: u8,
     /// The number of machines that run the satellites.
@@ -50,6 +52,7 @@ impl Default for ScheduleParameters {
             time_scale: 1.0,
             phase_offsets: true,
             zone_resolution: 5,
+            owner_resolution: 5,
             handoff_stride: 1,
             host_count: 1,
             host_strides: None,
@@ -102,7 +105,7 @@ impl Schedule {
         let ephemeris = Ephemeris::new(constellation);
         ParameterError::check_range("handoff_stride", parameters.handoff_stride, 1..=3)?;
         let succession = Succession::new(ephemeris, parameters.handoff_stride)?;
-        let zones = Zones::new(parameters.zone_resolution)?;
+        let zones = Zones::new(parameters.zone_resolution, parameters.owner_resolution)?;
         let maximum_phase_offset =
             if parameters.phase_offsets { zones.maximum_phase_offset } else { 0.0 };
         let hosts = match parameters.host_strides {
@@ -265,7 +268,7 @@ impl Schedule {
     }
 
     fn compute_origin(&self, cell: CellId, heading: Heading) -> CellOrigin {
-        let cell = self.get_zone(cell);
+        let cell = cell.get_centre_cell(self.zones.resolution);
         let phase_offset = if self.parameters.phase_offsets {
             mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64
                 * self.zones.maximum_phase_offset

@@ -7,6 +7,8 @@ use crate::ParameterError;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Zones {
+    /// The H3 resolution of a zone.
+    pub(crate) resolution: u8,
     /// An upper bound on the distance from the centre of a zone to its points.
     pub(crate) radius_km: f64,
     /// The largest phase offset of a zone, in slots. With 0.1 more, an equatorial zone midway
@@ -15,13 +17,15 @@ pub(crate) struct Zones {
 }
 
 impl Zones {
-    pub(crate) fn new(resolution: u8) -> Result<Self, ParameterError> {
-        ParameterError::check_range("zone_resolution", resolution, 3..=5)?;
+    pub(crate) fn new(zone_resolution: u8, owner_resolution: u8) -> Result<Self, ParameterError> {
+        ParameterError::check_range("zone_resolution", zone_resolution, 3..=5)?;
+        ParameterError::check_range("owner_resolution", owner_resolution, 3..=5)?;
+        let resolution = zone_resolution.min(owner_resolution);
         let (radius_km, maximum_phase_offset) = match resolution {
             3 => (80.0, 0.15),
             4 => (30.0, 0.3),
             _ => (11.0, 0.4),
         };
-        Ok(Self { radius_km, maximum_phase_offset })
+        Ok(Self { resolution, radius_km, maximum_phase_offset })
     }
 }
