@@ -39,6 +39,8 @@ pub struct ClusterConfig {
     pub worker_count: u8,
     /// The interval at which a busy worker polls its sockets, and so the window of its batches.
     pub poll_interval_ms: u8,
+    /// The interval at which a thread reads the requests of its terminals, while they send any.
+    pub request_interval_ms: u8,
     /// The interval at which a busy worker starts to commit the writes of its cells.
     pub commit_interval_ms: u8,
     /// The orbit time at the epoch.

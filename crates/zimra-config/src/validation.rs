@@ -18,6 +18,7 @@ impl ClusterConfig {
             ("base_port", self.base_port.into(), 1..=highest_base_port),
             ("worker_count", self.worker_count.into(), 1..=64),
             ("poll_interval_ms", self.poll_interval_ms.into(), 0..=10),
+            ("request_interval_ms", self.request_interval_ms.into(), 0..=50),
             ("commit_interval_ms", self.commit_interval_ms.into(), 0..=50),
             ("directory_shard_count", self.directory_shard_count.into(), 1..=4096),
             ("archive_shard_count", self.archive_shard_count.into(), 1..=16_384),

@@ -265,10 +265,10 @@ impl NodeCore {
         self.groups.engine.borrow().is_sync_awaited()
     }
 
-    /// Returns the commit round that this core starts at `now`, or would start to share the sync of
-    /// another core's log batch. The least [`Round`] of a thread's cores is the one to join.
-    pub fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
-        self.groups.proposals.borrow().find_round(now, has_log_batch)
+    /// Returns the commit round that this core starts at `now`, or would start to share the sync or
+    /// the frames of any core's output. The least [`Round`] of a thread's cores is the one to join.
+    pub fn find_round(&self, now: MonotonicTime, has_output: bool) -> Option<Round> {
+        self.groups.proposals.borrow().find_round(now, has_output)
     }
 
     /// Joins the `round` of any core. Returns whether the driver must advance this one at `now`.

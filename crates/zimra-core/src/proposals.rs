@@ -61,7 +61,7 @@ pub(crate) enum ProposalResult {
 pub enum Round {
     /// A core has started it. It tells whether the round shares a sync that happens anyway.
     Started(bool),
-    /// A core's round is near enough to share the sync of another core.
+    /// A core's round is near enough to share the sync or the frames of any core.
     Early,
 }
 
@@ -141,14 +141,14 @@ impl Proposals {
         Some(self.last_round_at + self.round_interval * percent / 100)
     }
 
-    /// Returns the round that starts at `now`. `has_log_batch` tells whether any core has one.
-    pub(crate) fn find_round(&self, now: MonotonicTime, has_log_batch: bool) -> Option<Round> {
+    /// Returns the round that starts at `now`. `has_output` tells whether any core syncs or sends.
+    pub(crate) fn find_round(&self, now: MonotonicTime, has_output: bool) -> Option<Round> {
         if self.last_round_at == now {
             return Some(Round::Started(self.was_sync_shared));
         }
         let earliest_start =
             self.last_round_at + self.round_interval * EARLIEST_ROUND_PERCENT / 100;
-        (has_log_batch && self.urgency > Urgency::Background && earliest_start <= now)
+        (has_output && self.urgency > Urgency::Background && earliest_start <= now)
             .then_some(Round::Early)
     }
 

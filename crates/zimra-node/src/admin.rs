@@ -19,6 +19,7 @@ use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
 use crate::mailbox::Mailbox;
+use crate::pacer::Pacer;
 use crate::satellite::{NO_EVENT_LOOP, Satellite};
 use crate::{faults, launcher_relay, links, process, worker};
 
@@ -44,7 +45,8 @@ pub(crate) fn run_admin(
     satellite: Arc<Satellite>,
     mailbox: Arc<Mailbox<Message>>,
 ) -> Result<Infallible> {
-    let mut event_loop = EventLoop::new(Duration::ZERO, Arc::default()).context(NO_EVENT_LOOP)?;
+    let mut event_loop = EventLoop::new(Pacer::new(Duration::ZERO, Duration::ZERO), Arc::default())
+        .context(NO_EVENT_LOOP)?;
     mailbox.attach_thread(&event_loop.signal);
     let endpoint = Endpoint::new(satellite.network.clone(), Service::Admin);
     let mut admin = Admin {
@@ -58,7 +60,7 @@ pub(crate) fn run_admin(
     loop {
         event_loop.reset_signal();
         event_loop
-            .wait_for_input(&mut [&mut admin.endpoint], None, mailbox.is_pending())
+            .wait_for_input(&mut [&mut admin.endpoint], 0, None, mailbox.is_pending())
             .context("cannot wait for input")?;
         mailbox.take_messages(&mut messages);
         messages.drain(..).for_each(|message| admin.handle_message(message));

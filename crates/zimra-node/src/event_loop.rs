@@ -61,12 +61,12 @@ pub(crate) struct EventLoop {
 }
 
 impl EventLoop {
-    pub(crate) fn new(poll_interval: Duration, counts: Arc<WaitCounts>) -> io::Result<Self> {
+    pub(crate) fn new(pacer: Pacer, counts: Arc<WaitCounts>) -> io::Result<Self> {
         let waiter = Waiter::new()?;
         let (state, waker) = (Mutex::new(State::Running), waiter.get_waker());
         let signal = Arc::new(Signal { state, pause_ended: Condvar::new(), waker });
         let active_origin = read_monotonic_clock();
-        Ok(Self { signal, waiter, pacer: Pacer::new(poll_interval), counts, active_origin })
+        Ok(Self { signal, waiter, pacer, counts, active_origin })
     }
 
     /// Returns the total time until `now`, except the sleep that the thread has asked for.
@@ -80,44 +80,83 @@ impl EventLoop {
     }
 
     /// Waits for input, until `deadline` or the end of the pacer's pause, whichever is later. The
-    /// `endpoints` then have their events.
+    /// `endpoints` then have their events. The last `terminal_count` of them serve terminals.
     pub(crate) fn wait_for_input(
         &mut self,
         endpoints: &mut [&mut Endpoint],
+        terminal_count: usize,
         deadline: Option<MonotonicTime>,
         has_messages: bool,
     ) -> io::Result<()> {
-        let now = read_monotonic_clock();
-        let pause = self.pacer.get_pause(now);
-        let must_poll = pause.is_zero() || endpoints.iter().any(|endpoint| !endpoint.is_idle());
+        let first_terminal = endpoints.len() - terminal_count;
+        let has_work = |endpoints: &[&mut Endpoint]| endpoints.iter().any(|it| !it.is_idle());
+        let window = (self.pacer.get_terminal_window())
+            .filter(|_| terminal_count > 0 && !has_work(&endpoints[first_terminal..]));
+        if let Some(window) = window {
+            let (links, terminals) = endpoints.split_at_mut(first_terminal);
+            let deadline = deadline.map_or(window.end, |it| it.min(window.end));
+            self.poll_endpoints(links, Some(deadline), Some(window.end), has_messages)?;
+            let now = read_monotonic_clock();
+            if now < window.start {
+                return Ok(());
+            }
+            self.waiter.receive_events(terminals, Some(now))?;
+        } else if !self.poll_endpoints(endpoints, deadline, None, has_messages)? {
+            return Ok(());
+        }
+        let has_input = has_work(&endpoints[first_terminal..]);
+        self.pacer.record_terminal_poll(read_monotonic_clock(), has_input);
+        Ok(())
+    }
+
+    /// Pauses, at most until `max_pause_end`, and then polls. Returns false if a message or an expired
+    /// `deadline` needs a turn before that.
+    fn poll_endpoints(
+        &mut self,
+        endpoints: &mut [&mut Endpoint],
+        mut deadline: Option<MonotonicTime>,
+        max_pause_end: Option<MonotonicTime>,
+        has_messages: bool,
+    ) -> io::Result<bool> {
+        let mut now = read_monotonic_clock();
         let mut state = self.signal.lock_state();
-        let deadline =
-            if has_messages || *state == State::Signalled { Some(now) } else { deadline };
-        let is_due = deadline.is_some_and(|deadline| deadline <= now);
-        if must_poll {
-            *state = if is_due { State::Running } else { State::Polling };
-            drop(state);
-            if self.waiter.receive_events(endpoints, deadline)? {
-                self.counts.blocking_polls.fetch_add(1, Relaxed);
-                self.active_origin = self.active_origin + measure_sleep(now, deadline);
-            }
-            if pause.is_zero() {
-                self.pacer.record_poll(read_monotonic_clock());
-            }
-            self.reset_signal();
-        } else if !is_due {
-            // A message interrupts the pause, so that a follower acknowledges as soon as it has synced.
-            *state = State::Paused;
-            self.counts.pauses.fetch_add(1, Relaxed);
-            state = self.signal.pause_ended.wait_timeout(state, pause).expect(NOT_POISONED).0;
-            self.active_origin = self.active_origin + measure_sleep(now, Some(now + pause));
-            if *state == State::Paused {
-                *state = State::Running;
-                drop(state);
-                return self.wait_for_input(endpoints, deadline, false);
+        if has_messages || *state == State::Signalled {
+            deadline = Some(now);
+        }
+        let pause_end = self.pacer.get_pause_end(now);
+        let has_leftovers = endpoints.iter().any(|endpoint| !endpoint.is_idle());
+        if let Some(end) = pause_end.filter(|_| !has_leftovers) {
+            // A commit or a read may wait for a control frame.
+            let arrivals = endpoints.iter().filter_map(|it| it.find_control_arrival(end));
+            let end = arrivals.chain(max_pause_end.map(round_up_to_tick)).fold(end, Ord::min);
+            if now < end {
+                if deadline.is_some_and(|deadline| deadline <= now) {
+                    return Ok(false);
+                }
+                // A message interrupts the pause, so that a follower acknowledges as soon as it has synced.
+                *state = State::Paused;
+                self.counts.pauses.fetch_add(1, Relaxed);
+                state =
+                    self.signal.pause_ended.wait_timeout(state, end - now).expect(NOT_POISONED).0;
+                self.active_origin = self.active_origin + measure_sleep(now, Some(end));
+                if *state != State::Paused {
+                    return Ok(false);
+                }
+                now = read_monotonic_clock();
             }
         }
-        Ok(())
+        let is_due = deadline.is_some_and(|deadline| deadline <= now);
+        *state = if is_due { State::Running } else { State::Polling };
+        drop(state);
+        if self.waiter.receive_events(endpoints, deadline)? {
+            self.counts.blocking_polls.fetch_add(1, Relaxed);
+            self.active_origin = self.active_origin + measure_sleep(now, deadline);
+        }
+        if pause_end.is_none() || !has_leftovers {
+            self.pacer.record_poll(read_monotonic_clock());
+        }
+        self.reset_signal();
+        Ok(true)
     }
 }
 

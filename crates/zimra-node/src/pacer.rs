@@ -2,7 +2,11 @@
 //!
 //! A wake-up, a log sync and a frame to a follower each cost more than the request that causes
 //! them. A thread that polls once per interval shares them among all requests of that interval.
+//!
+//! Requests have a longer interval, of about a round trip to the follower. So those of all workers
+//! share one exchange with it, and its response wakes the thread for the next ones.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use zimra_core::Slowdown;
@@ -11,31 +15,47 @@ use zimra_transport::round_up_to_tick;
 
 /// The polls that a quiet thread may make without a pause. One write needs about half as many.
 const BURST_POLL_COUNT: u32 = 16;
+/// The part of the request interval after which a thread that wakes anyway polls its terminals.
+const EARLIEST_REQUEST_PERCENT: u32 = 80;
 
-/// A token bucket that gains one poll per `interval`.
+/// A token bucket that gains one poll per `interval`, and an interval between polls of terminals.
 pub(crate) struct Pacer {
     interval: Duration,
     pub(crate) slowdown: Slowdown,
     next_poll_at: MonotonicTime,
+    request_interval: Duration,
+    /// The time of the last poll of the terminals, if it had input.
+    last_input_at: Option<MonotonicTime>,
 }
 
 impl Pacer {
-    pub(crate) fn new(interval: Duration) -> Self {
-        Self { interval, slowdown: Slowdown::default(), next_poll_at: MonotonicTime(0) }
+    pub(crate) fn new(interval: Duration, request_interval: Duration) -> Self {
+        let (slowdown, next_poll_at, last_input_at) = Default::default();
+        Self { interval, slowdown, next_poll_at, request_interval, last_input_at }
     }
 
-    /// Returns how long the next poll must wait.
-    pub(crate) fn get_pause(&self, now: MonotonicTime) -> Duration {
-        if self.next_poll_at <= now {
-            Duration::ZERO
-        } else {
-            round_up_to_tick(self.next_poll_at) - now
-        }
+    /// Returns when the next poll is allowed, if that is after `now`.
+    pub(crate) fn get_pause_end(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        (now < self.next_poll_at).then(|| round_up_to_tick(self.next_poll_at))
     }
 
+    /// A poll before the end of a pause does not prolong the next one.
     pub(crate) fn record_poll(&mut self, now: MonotonicTime) {
         let interval = self.slowdown.stretch_interval(self.interval);
-        self.next_poll_at = self.next_poll_at.max(now - BURST_POLL_COUNT * interval) + interval;
+        self.next_poll_at =
+            self.next_poll_at.clamp(now - BURST_POLL_COUNT * interval, now) + interval;
+    }
+
+    /// Returns the times from which the terminals may and must be polled again, unless the last poll
+    /// had no input.
+    pub(crate) fn get_terminal_window(&self) -> Option<Range<MonotonicTime>> {
+        let start = self.last_input_at?;
+        let interval = self.slowdown.stretch_interval(self.interval).max(self.request_interval);
+        Some(start + interval * EARLIEST_REQUEST_PERCENT / 100..start + interval)
+    }
+
+    pub(crate) fn record_terminal_poll(&mut self, now: MonotonicTime, has_input: bool) {
+        self.last_input_at = (has_input && !self.request_interval.is_zero()).then_some(now);
     }
 }
 
@@ -45,11 +65,11 @@ mod tests {
 
     /// Returns the pause before each of 100 polls that become due `gap_ms` after the last.
     fn list_pauses_ms(interval_ms: u64, gap_ms: u64) -> Vec<u128> {
-        let mut pacer = Pacer::new(Duration::from_millis(interval_ms));
+        let mut pacer = Pacer::new(Duration::from_millis(interval_ms), Duration::ZERO);
         let mut now = MonotonicTime(1_000_000);
         let run_poll = |_| {
             now = now + Duration::from_millis(gap_ms);
-            let pause = pacer.get_pause(now);
+            let pause = pacer.get_pause_end(now).unwrap_or(now) - now;
             now = now + pause;
             pacer.record_poll(now);
             pause.as_millis()
@@ -68,5 +88,13 @@ mod tests {
         let pauses_ms = list_pauses_ms(4, 1);
         assert_eq!(pauses_ms[..16], [0; 16]);
         assert_eq!(pauses_ms[50..], [3; 50]);
+    }
+
+    #[test]
+    fn early_polls_do_not_prolong_a_pause() {
+        let (interval, now) = (Duration::from_millis(4), MonotonicTime(1_000_000));
+        let mut pacer = Pacer::new(interval, Duration::ZERO);
+        (0..100).for_each(|_| pacer.record_poll(now));
+        assert_eq!(pacer.get_pause_end(now), Some(now + interval));
     }
 }

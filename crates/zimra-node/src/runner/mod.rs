@@ -27,6 +27,7 @@ pub(crate) use self::thread_loads::{Owner, ThreadLoads};
 use self::utilization::{Load, Sample, Utilization};
 use crate::event_loop::{EventLoop, WaitCounts};
 use crate::links::Links;
+use crate::pacer::Pacer;
 use crate::process::read_thread_times;
 use crate::satellite::Satellite;
 use crate::terminals::Terminals;
@@ -104,11 +105,13 @@ pub(crate) struct Runner {
 impl Runner {
     /// Creates a runner without components.
     pub(crate) fn new(satellite: Arc<Satellite>) -> io::Result<Self> {
-        let poll_interval = Duration::from_millis(satellite.cluster.poll_interval_ms.into());
+        let [poll_interval, request_interval] =
+            [satellite.cluster.poll_interval_ms, satellite.cluster.request_interval_ms]
+                .map(|interval_ms| Duration::from_millis(interval_ms.into()));
         let wait_counts = satellite.runner_metrics.wait_counts.clone();
         Ok(Self {
             satellite,
-            event_loop: EventLoop::new(poll_interval, wait_counts)?,
+            event_loop: EventLoop::new(Pacer::new(poll_interval, request_interval), wait_counts)?,
             components: Components::default(),
             arrivals: Vec::new(),
             output: TurnOutput::default(),
@@ -279,10 +282,11 @@ impl Runner {
             [] => terminals.iter().filter_map(Terminals::poll_timeout).chain(deadline).min(),
             _ => workers.iter().filter_map(|it| it.core.poll_timeout()).chain(deadline).min(),
         };
+        let terminal_count = terminals.len();
         let mut endpoints: Vec<_> = (links.iter_mut().map(|it| &mut it.endpoint))
             .chain(terminals.iter_mut().map(|it| &mut it.endpoint))
             .collect();
-        self.event_loop.wait_for_input(&mut endpoints, deadline, has_messages)?;
+        self.event_loop.wait_for_input(&mut endpoints, terminal_count, deadline, has_messages)?;
         Ok(self.components.find_oldest_message().into_iter().chain(deadline).min())
     }
 
@@ -297,9 +301,9 @@ impl Runner {
                     worker.advance_core(now, output);
                 }
             }
-            let has_log_batch = !output.log_submissions.is_empty();
+            let has_output = !output.log_submissions.is_empty() || !output.link_messages.is_empty();
             let rounds =
-                workers.iter().filter_map(|it| it.core.find_round(now.monotonic, has_log_batch));
+                workers.iter().filter_map(|it| it.core.find_round(now.monotonic, has_output));
             if let Some(round) = rounds.min().filter(|_| pass < MAX_PASS_COUNT) {
                 workers.iter_mut().for_each(|worker| worker.join_round(now, round));
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use zimra_protocol::{MonotonicTime, Now};
+use zimra_protocol::{MonotonicTime, Now, Priority};
 
 use super::{Direction, Links, Transit};
 use crate::PRIORITY_COUNT;
@@ -70,6 +70,12 @@ impl DelayQueue {
 
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.frames_by_tick.first_key_value().map(|(tick, _)| *tick)
+    }
+
+    pub(crate) fn find_control_arrival(&self, end: MonotonicTime) -> Option<MonotonicTime> {
+        let is_control = |(_, frame): &(Stage, PeerFrame)| frame.priority == Priority::Control;
+        let mut ticks = self.frames_by_tick.range(..end);
+        ticks.find(|(_, frames)| frames.iter().any(is_control)).map(|(tick, _)| *tick)
     }
 
     fn hold_frame(&mut self, stage: Stage, end: MonotonicTime, frame: PeerFrame) {

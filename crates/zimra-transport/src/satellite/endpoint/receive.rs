@@ -116,6 +116,16 @@ impl Endpoint {
             && self.unregistered.is_empty()
     }
 
+    pub(in crate::satellite) fn serves_terminals(&self) -> bool {
+        matches!(self.service, Service::Worker(_))
+    }
+
+    /// Returns when the first emulated frame of control priority arrives, if that is before `end`.
+    pub fn find_control_arrival(&self, end: MonotonicTime) -> Option<MonotonicTime> {
+        self.timeout.filter(|timeout| *timeout < end)?;
+        self.delay_queue.find_control_arrival(end)
+    }
+
     pub(in crate::satellite) fn poll_timeout(&self) -> Option<MonotonicTime> {
         match self.is_idle() {
             true => self.timeout.into_iter().chain(self.get_deferral_timeout()).min(),
