@@ -50,6 +50,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) lease_grants: LeaseGrants,
     pub(crate) retired_leases: RetiredLeases,
     pub(crate) confirmation_round_trips: Histogram,
+    /// Rises with each event that may give a ticket its result.
+    pub(crate) ticket_version: u64,
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
     pub(crate) checkpoint_writer: CheckpointWriter,
@@ -88,6 +90,7 @@ impl<M: StateMachine> Context<M> {
             peers: Peers::default(),
             lease_grants: LeaseGrants::new(Epoch(incarnation)),
             confirmation_round_trips: Histogram::default(),
+            ticket_version: 0,
             retired_leases: RetiredLeases::default(),
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),

@@ -13,11 +13,13 @@ use crate::group_state::GroupState;
 pub(crate) struct UnconfirmedReads<T> {
     /// Each queue is in the order of its tickets.
     by_group: BTreeMap<GroupId, VecDeque<(ReadTicket, T)>>,
+    /// The engine's ticket version at the last scan.
+    ticket_version: u64,
 }
 
 impl<T> Default for UnconfirmedReads<T> {
     fn default() -> Self {
-        Self { by_group: BTreeMap::new() }
+        Self { by_group: BTreeMap::new(), ticket_version: 0 }
     }
 }
 
@@ -36,6 +38,10 @@ impl<T> UnconfirmedReads<T> {
         is_expired: impl Fn(&T) -> bool,
         mut handle_result: impl FnMut(T, bool),
     ) -> bool {
+        let version = engine.get_ticket_version();
+        if std::mem::replace(&mut self.ticket_version, version) == version {
+            return false;
+        }
         let get_result = |(ticket, read): &(ReadTicket, T)| {
             engine.check_ticket(*ticket).or_else(|| is_expired(read).then_some(false))
         };

@@ -25,6 +25,12 @@ impl<M: StateMachine> Engine<M> {
     pub fn request_confirmation(&mut self, ticket: ReadTicket) {
         let newest = self.awaited_tickets.entry(ticket.group).or_insert(ticket);
         *newest = ticket.max(*newest);
+        self.scanned_ticket_version = None;
+    }
+
+    /// Returns a number that changes before a requested ticket gets its result, and at each heartbeat.
+    pub fn get_ticket_version(&self) -> u64 {
+        self.context.ticket_version
     }
 
     /// Returns the round trips of confirmation requests. One request to each peer is timed at a time.
@@ -33,7 +39,12 @@ impl<M: StateMachine> Engine<M> {
     }
 
     pub(super) fn send_confirmation_requests(&mut self) {
-        let mut deadline = None;
+        if self.scanned_ticket_version == Some(self.context.ticket_version)
+            && self.next_confirmation_request_at.is_none_or(|time| self.context.now < time)
+        {
+            return;
+        }
+        let (mut deadline, ticket_count) = (None, self.awaited_tickets.len());
         self.awaited_tickets.retain(|group, &mut ticket| {
             let request_at = (self.replicas.get(group))
                 .filter(|replica| replica.check_ticket(&self.context.peers, ticket).is_none())
@@ -42,5 +53,7 @@ impl<M: StateMachine> Engine<M> {
             request_at.is_some()
         });
         self.next_confirmation_request_at = deadline;
+        self.context.ticket_version += u64::from(self.awaited_tickets.len() < ticket_count);
+        self.scanned_ticket_version = Some(self.context.ticket_version);
     }
 }

@@ -48,6 +48,8 @@ pub struct Engine<M: StateMachine> {
     /// The newest ticket of each group that waits for a confirmation.
     awaited_tickets: BTreeMap<GroupId, ReadTicket>,
     next_confirmation_request_at: Option<MonotonicTime>,
+    /// The ticket version at the last scan of `awaited_tickets`, unless one was added since.
+    scanned_ticket_version: Option<u64>,
     repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
@@ -77,6 +79,7 @@ impl<M: StateMachine> Engine<M> {
             next_peer_sweep_at: now,
             awaited_tickets: BTreeMap::new(),
             next_confirmation_request_at: None,
+            scanned_ticket_version: None,
             repair: Repair::default(),
             was_paused: false,
             probes: Vec::new(),
@@ -423,6 +426,7 @@ impl<M: StateMachine> Engine<M> {
         if let Some(deadline) = replica.deadline {
             self.timers.remove(&(deadline, group));
         }
+        self.context.ticket_version += 1;
         replica.destroy(&mut self.context);
     }
 
