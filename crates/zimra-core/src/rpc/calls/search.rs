@@ -19,6 +19,8 @@ use crate::rpc::wire::{PeerMessage, Target};
 const ROUND_INTERVAL: Duration = ATTEMPT_MARGIN.saturating_mul(2);
 /// The length of each window after the first. The second then reaches across a vacant plane.
 const FAR_WINDOW_LENGTH: usize = 4 * NEAR_CANDIDATE_COUNT;
+/// A holder has tried all owners ahead of it within this many tenures.
+const PREVIOUS_OWNER_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -60,7 +62,7 @@ impl Search {
         }
         self.newest_voters = None;
         let further = if self.window_index > 0 { windows[self.window_index] } else { &[] };
-        [windows[0], further].concat()
+        [windows[0], further, &list_previous_owners(schedule, now, target)].concat()
     }
 
     /// Returns the satellites of `voters` if no report of this round is newer.
@@ -69,6 +71,15 @@ impl Search {
         (is_newest && !voters.voters.is_empty())
             .then(|| self.newest_voters.insert(voters).voters.as_slice())
     }
+}
+
+/// A holder stays behind the schedule while it tries vacant owners. These satellites are in no window,
+/// because they accept replicas although the cell has left them.
+fn list_previous_owners(schedule: &Schedule, now: Now, target: Target) -> Vec<SatelliteId> {
+    let Target::Cell(cell) = target else { return Vec::new() };
+    let start = now.wall - schedule.get_tenure_length() * PREVIOUS_OWNER_COUNT;
+    let tenures = schedule.list_tenures(cell, start).take(PREVIOUS_OWNER_COUNT as usize);
+    tenures.map(|tenure| tenure.owner).collect()
 }
 
 /// Asks `worker` of each of `satellites` to report to `caller` what it knows about `target`.
