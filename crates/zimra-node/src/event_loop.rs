@@ -128,6 +128,7 @@ impl EventLoop {
         if let Some(end) = pause_end.filter(|_| !has_leftovers) {
             // A commit or a read may wait for a control frame.
             let arrivals = endpoints.iter().filter_map(|it| it.find_control_arrival(end));
+            let arrivals = arrivals.filter(|_| !self.pacer.is_stretched());
             let end = arrivals.chain(max_pause_end.map(round_up_to_tick)).fold(end, Ord::min);
             if now < end {
                 if deadline.is_some_and(|deadline| deadline <= now) {

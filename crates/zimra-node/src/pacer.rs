@@ -39,6 +39,11 @@ impl Pacer {
         (now < self.next_poll_at).then(|| round_up_to_tick(self.next_poll_at))
     }
 
+    /// Returns whether the thread polls less often than configured, because CPU time is short.
+    pub(crate) fn is_stretched(&self) -> bool {
+        self.slowdown.stretch_interval(self.interval) > self.interval
+    }
+
     /// A poll before the end of a pause does not prolong the next one.
     pub(crate) fn record_poll(&mut self, now: MonotonicTime) {
         let interval = self.slowdown.stretch_interval(self.interval);
