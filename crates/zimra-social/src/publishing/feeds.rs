@@ -74,7 +74,9 @@ impl Feeds {
 
     /// Returns the exact number of feeds that receive the posts of `author`.
     pub(super) fn count_followers(&self, author: AccountKey) -> usize {
-        self.followers.count_followers(author, |follower| get_author(&self.feeds, follower))
+        self.followers
+            .get_count(author)
+            .unwrap_or_else(|| self.list_exact_followers(author).count())
     }
 
     pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
@@ -127,12 +129,7 @@ impl Feeds {
         histories: &mut FollowHistories,
     ) {
         for batch in deliveries.chunks(PREFETCH_BATCH_LENGTH) {
-            for (follower, ..) in batch {
-                self.feeds.prefetch_write(follower.index);
-            }
-            for (follower, ..) in batch {
-                self.get_feed(follower.index).prefetch_delivery(follower.slot);
-            }
+            self.prefetch_deliveries(|| batch.iter().map(|&(follower, ..)| follower));
             for &(follower, author, head) in batch {
                 if let Some(feed) = self.feeds.get_mut(follower.index) {
                     let replacement = feed.deliver_head(follower.slot, author, head);
@@ -140,6 +137,23 @@ impl Feeds {
                 }
             }
         }
+    }
+
+    fn prefetch_deliveries<I: Iterator<Item = Follower>>(&self, list_followers: impl Fn() -> I) {
+        list_followers().for_each(|follower| _ = self.feeds.prefetch_write(follower.index));
+        list_followers().for_each(|it| self.get_feed(it.index).prefetch_delivery(it.slot));
+    }
+
+    /// Returns whether `author` has over `count` followers. It reads about `count` feeds at most.
+    fn has_more_followers(&self, author: AccountKey, count: usize) -> bool {
+        self.followers.get_count(author).map(|total| total > count).unwrap_or_else(|| {
+            self.prefetch_deliveries(|| self.list_followers(author).take(count + 1));
+            self.list_exact_followers(author).nth(count).is_some()
+        })
+    }
+
+    fn list_exact_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
+        self.list_followers(author).filter(move |&it| get_author(&self.feeds, it) == author)
     }
 
     /// Stores `feed` in place of the empty feed of the account `index`.
@@ -208,18 +222,20 @@ pub(super) fn expand_heads(
     let get_limit = |count: usize| (count + MAX_INLINE_FOLLOWERS).min(MAX_INLINE_DELIVERIES);
     for &(author, ref head) in heads {
         let (feeds, previous_count) = (&publishing.feeds, deliveries.len());
-        let list_deliveries = || feeds.list_followers(author).map(|it| (it, author, head));
-        deliveries.extend(list_deliveries().take(MAX_INLINE_FOLLOWERS + 1));
+        let to_delivery = |follower| (follower, author, head);
+        let excess_count = get_limit(previous_count) + 1 - previous_count;
+        deliveries.extend(feeds.list_followers(author).take(excess_count).map(to_delivery));
         if deliveries.len() <= get_limit(previous_count) {
             continue;
         }
         deliveries.truncate(previous_count);
-        let is_exact = |it: &(_, AccountKey, _)| get_author(&feeds.feeds, it.0) == it.1;
-        deliveries.extract_if(exact_count.., |it| !is_exact(it)).for_each(drop);
-        if deliveries.len() + feeds.count_followers(author) <= get_limit(deliveries.len()) {
-            deliveries.extend(list_deliveries().filter(is_exact));
-        } else {
+        feeds.prefetch_deliveries(|| deliveries[exact_count..].iter().map(|it| it.0));
+        let is_foreign = |it: &mut (_, AccountKey, _)| get_author(&feeds.feeds, it.0) != it.1;
+        deliveries.extract_if(exact_count.., is_foreign).for_each(drop);
+        if feeds.has_more_followers(author, get_limit(deliveries.len()) - deliveries.len()) {
             defer_expansion(publishing, author, head, effects);
+        } else {
+            deliveries.extend(feeds.list_exact_followers(author).map(to_delivery));
         }
         exact_count = deliveries.len();
     }

@@ -215,11 +215,9 @@ impl FollowerIndex {
         self.get_bucket(author).list_candidates(author).map(|(_, follower)| follower)
     }
 
-    pub(super) fn count_followers(&self, author: AccountKey, get_author: impl GetAuthor) -> usize {
-        if self.get_bucket(author).is_counted {
-            return self.counts.get(&author).copied().unwrap_or(0);
-        }
-        self.list_candidates(author).filter(|&follower| get_author(follower) == author).count()
+    /// Returns the exact number of followers. It is known for every author that has many candidates.
+    pub(super) fn get_count(&self, author: AccountKey) -> Option<usize> {
+        self.get_bucket(author).is_counted.then(|| self.counts.get(&author).copied().unwrap_or(0))
     }
 
     /// Starts loading the buckets of `authors` into the processor's cache.
@@ -314,7 +312,8 @@ mod tests {
             let (mut actual, foreign): (Vec<_>, Vec<_>) =
                 index.list_candidates(author).partition(|it| authors[it] == author);
             actual.sort();
-            assert_eq!(index.count_followers(author, |it| authors[&it]), followers.len());
+            let is_short = followers.len() <= MAX_UNCOUNTED_BUCKET_LENGTH;
+            assert!(index.get_count(author).map_or(is_short, |count| count == followers.len()));
             assert_eq!(actual, Vec::from_iter(followers));
             foreign_count += foreign.len();
         }
