@@ -24,6 +24,7 @@ use super::unread::{Exclusions, ReadState, RowId};
 use super::view::{Progress, Span, find_lost_membership, list_absences};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
+use crate::table::Lazy;
 use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, Table, prefetch_value};
 
 /// A change of a conversation, as each member's inbox merges it.
@@ -59,7 +60,7 @@ pub(crate) struct Inbox {
 /// The inboxes of one cell's accounts.
 #[derive(Default)]
 pub struct Inboxes {
-    pub(crate) inboxes: DenseTable<Inbox>,
+    pub(crate) inboxes: DenseTable<Lazy<Inbox>>,
     pub(crate) exclusions: Exclusions,
     /// The rows that another account has added, until their owner sends to them or marks them read.
     pub(crate) unused_rows: Table<RowId, ()>,
@@ -221,6 +222,8 @@ impl Inboxes {
     /// Starts loading what [`Self::merge_update`] accesses for each account index of `targets`.
     pub(super) fn prefetch_updates<'a>(targets: impl Iterator<Item = (&'a Self, u32)>) {
         let inboxes = targets.filter_map(|(cell, index)| cell.inboxes.prefetch_write(index));
+        let inboxes =
+            PrefetchBatch::from_iter(inboxes).into_iter().filter_map(Lazy::prefetch_target);
         for inbox in PrefetchBatch::from_iter(inboxes) {
             prefetch_value(inbox.rows.as_slice());
             inbox.log.prefetch_last_entry();
@@ -247,7 +250,7 @@ impl Inboxes {
         };
         let (has_current_rules, rules, row_id) =
             (clock.is_running(), clock.get_rules(), (owner.index, key));
-        let inbox = self.inboxes.get_or_default(owner.index);
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
         if rules < Rules::V0_5 {
             inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         }
@@ -258,7 +261,7 @@ impl Inboxes {
             Err(_) => {
                 let is_own_group = matches!(key, RowKey::Group { creator, .. } if creator == owner);
                 let (row_index, changes) = self.add_row(row_id, is_own_group, clock);
-                (self.inboxes.get_or_default(owner.index), row_index, changes)
+                (&mut **self.inboxes.get_or_default(owner.index), row_index, changes)
             }
         };
         let (may_be_returning, exclusions) = (was_full && changes.has_joined, &mut self.exclusions);
@@ -343,7 +346,7 @@ impl Inboxes {
     /// one only if there is no other.
     fn evict_row(&mut self, new_row: RowId, rules: Rules) -> Option<RowKey> {
         let (index, _) = new_row;
-        let Inbox { rows, log, .. } = self.inboxes.get_or_default(index);
+        let Inbox { rows, log, .. } = &mut **self.inboxes.get_or_default(index);
         if rows.len() < MAX_LISTED_CONVERSATIONS {
             return None;
         }
@@ -392,7 +395,7 @@ impl Inboxes {
         effects: &mut Effects,
     ) {
         let Some(row_index) = self.find_row(owner, conversation) else { return };
-        let inbox = self.inboxes.get_or_default(owner.index);
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
         inbox.mark_changed(row_index, inbox.log.get_last_position());
         effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         inbox.limit_log(owner, Rules::V0_5, effects);
@@ -494,7 +497,7 @@ impl Inboxes {
 
     /// Removes and returns the oldest changes of the account `index`, if its log is full.
     pub(super) fn take_old_changes(&mut self, index: u32) -> Option<OldChanges> {
-        let Inbox { rows, log, .. } = self.inboxes.get_mut(index)?;
+        let Inbox { rows, log, .. } = &mut **self.inboxes.get_mut(index)?;
         let log = log.split_off_oldest()?;
         let keys = log.list_row_indexes().map(|index| (index, rows[index as usize].key)).collect();
         Some(OldChanges { keys, log })
@@ -525,7 +528,7 @@ impl Inboxes {
     ) -> Result<(), Error> {
         let row_index =
             self.find_row(owner, command.conversation).ok_or_else(super::create_not_found_error)?;
-        let inbox = self.inboxes.get_or_default(owner.index);
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
         if inbox.recent_reads.is_repeat(command.write)? {
             return Ok(());
         }
@@ -545,7 +548,7 @@ impl Inboxes {
 
     /// Fills an inbox that has never changed with fully read rows, which have no events.
     pub(super) fn import_rows(&mut self, owner: AccountKey, rows: &[(ConversationKey, u64)]) {
-        let inbox = self.inboxes.get_or_default(owner.index);
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
         if inbox.log.get_last_position() > 0 {
             return;
         }

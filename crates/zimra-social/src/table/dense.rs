@@ -11,11 +11,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zimra_protocol::codec::{self, DecodeError};
 
-use super::{
-    PAGE_CAPACITY, allocate_page, clone_pages, encode_pages, prefetch_counts, reserve_size_class,
-};
+use super::{allocate_page, clone_pages, encode_pages, prefetch_counts, reserve_size_class};
 use crate::checkpoint::{Encoder, Section};
 use crate::prefetch_value;
+
+/// One less than a power of two, so that a page and its reference counts fill a size class.
+const PAGE_CAPACITY: usize = super::PAGE_CAPACITY - 1;
 
 /// A copy-on-write vector, usually indexed by account index. Its checkpoint holds no keys.
 #[derive(Clone, Debug)]
@@ -197,30 +198,52 @@ impl<V: Clone> DenseTable<V> {
     }
 }
 
+/// How a value enters and leaves a checkpoint.
+pub(crate) trait StoredValue: Sized {
+    /// The type that has the value's encoding.
+    #[cfg(test)]
+    type Content: Serialize + DeserializeOwned;
+
+    fn encode_value(&self, buffer: &mut Vec<u8>);
+
+    /// Consumes one value from the start of `input`.
+    fn decode_value(input: &mut &[u8]) -> Result<Self, DecodeError>;
+}
+
+impl<V: Serialize + DeserializeOwned> StoredValue for V {
+    #[cfg(test)]
+    type Content = V;
+
+    fn encode_value(&self, buffer: &mut Vec<u8>) {
+        codec::encode_into(self, buffer);
+    }
+
+    fn decode_value(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        codec::decode_next(input)
+    }
+}
+
 /// An entry is one value.
-impl<V> Section for DenseTable<V>
-where
-    V: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
-{
+impl<V: StoredValue + Clone + Send + Sync + 'static> Section for DenseTable<V> {
     fn create_encoder(&self) -> Encoder {
         let pages = clone_pages(&self.pages, |page| &page.values);
         let mut encode_paged = encode_pages(pages, |page, offset, buffer| {
-            (offset < PAGE_CAPACITY).then(|| codec::encode_into(page.get(offset), buffer))
+            (offset < PAGE_CAPACITY).then(|| page.get(offset).encode_value(buffer))
         });
         let mut encode_remainder =
             encode_pages(vec![self.remainder.clone()], |values, offset, buffer| {
-                values.get(offset).map(|value| codec::encode_into(value, buffer))
+                values.get(offset).map(|value| value.encode_value(buffer))
             });
         Box::new(move |buffer| encode_paged(buffer) || encode_remainder(buffer))
     }
 
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        self.push(codec::decode_next(input)?);
+        self.push(V::decode_value(input)?);
         Ok(())
     }
 
     #[cfg(test)]
     fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str) {
-        golden.add_type::<V>(name);
+        golden.add_type::<V::Content>(name);
     }
 }

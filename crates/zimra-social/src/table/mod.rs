@@ -5,6 +5,7 @@
 
 mod dense;
 mod flat;
+mod lazy;
 mod ordered;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use dense::DenseTable;
 pub(crate) use flat::FlatTable;
+pub(crate) use lazy::Lazy;
 pub use ordered::Table;
 
 use crate::checkpoint::Encoder;
