@@ -18,7 +18,8 @@ use super::inbox::RowChanges;
 use super::{Messaging, Topic};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{Publishing, Source};
-use crate::{CellState, Effects, Rules, Table};
+use crate::table::{PackedTable, PackedValue};
+use crate::{CellState, Effects, Rules};
 
 /// No handle contains it.
 const SEPARATOR: &str = "\n";
@@ -40,12 +41,16 @@ pub struct Names<'a> {
 
 /// One version of an account's names. Short ones need no allocation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VersionedNames {
+pub struct VersionedNames<Text = SmallVec<[u8; 24]>> {
     /// The outbox entries of the account's cell, and in the low bits its forced recoveries.
     version: u64,
     /// The handle, [`SEPARATOR`], and the display name if it differs. It is empty once the account's
     /// cell no longer reports changes.
-    text: SmallVec<[u8; 24]>,
+    text: Text,
+}
+
+impl PackedValue for VersionedNames {
+    type View<'a> = VersionedNames<&'a [u8]>;
 }
 
 impl VersionedNames {
@@ -56,7 +61,13 @@ impl VersionedNames {
         Self { version, text: parts.flat_map(str::bytes).collect() }
     }
 
-    fn is_older_than(&self, other: &Self) -> bool {
+    fn as_view(&self) -> VersionedNames<&[u8]> {
+        VersionedNames { version: self.version, text: &self.text }
+    }
+}
+
+impl<Text> VersionedNames<Text> {
+    fn is_older_than<Other>(&self, other: &VersionedNames<Other>) -> bool {
         self.version.rotate_right(RECOVERY_COUNT_BITS)
             < other.version.rotate_right(RECOVERY_COUNT_BITS)
     }
@@ -93,7 +104,7 @@ impl NamesUpdate {
     pub fn is_new(&self, state: &CellState) -> bool {
         match state.messaging.peer_names.get(&self.account) {
             Some(stored) => {
-                stored.text != self.names.text
+                *stored.text != *self.names.text
                     || get_peer_revision(state, self.account) != self.revision
             }
             None => !self.names.text.is_empty(),
@@ -147,7 +158,7 @@ fn get_next_number(outbox: &Outbox, topic: Topic) -> u64 {
     outbox.get_queue(topic.get_delivery_class()).get_end_position() + FIRST_NUMBER
 }
 
-pub(crate) type PeerNames = Table<AccountKey, VersionedNames>;
+pub(crate) type PeerNames = PackedTable<AccountKey, VersionedNames>;
 
 /// Returns the revision of the names that the cell of `state` has of `peer`, in another cell.
 pub fn get_peer_revision(state: &CellState, peer: AccountKey) -> u32 {
@@ -156,7 +167,7 @@ pub fn get_peer_revision(state: &CellState, peer: AccountKey) -> u32 {
 
 /// Returns the names of `peer`, an account of another cell, if the cell of `state` has them.
 pub fn find_peer_names(state: &CellState, peer: AccountKey) -> Option<Names<'_>> {
-    let text = str::from_utf8(&state.messaging.peer_names.get(&peer)?.text).ok()?;
+    let text = str::from_utf8(state.messaging.peer_names.get(&peer)?.text).ok()?;
     let (handle, display_name) = text.split_once(SEPARATOR)?;
     Some(Names {
         handle,
@@ -320,10 +331,10 @@ pub(super) fn merge_update(
     NamesUpdate { account, names, revision }: NamesUpdate,
 ) {
     let stored = state.messaging.peer_names.get(&account);
-    if account.cell == state.cell || stored.is_some_and(|stored| names.is_older_than(stored)) {
+    if account.cell == state.cell || stored.is_some_and(|stored| names.is_older_than(&stored)) {
         return;
     }
-    state.messaging.peer_names.insert(account, names);
+    state.messaging.peer_names.insert_if(account, &names.as_view(), |_| true);
     match revision {
         0 => state.messaging.peer_revisions.remove(&account),
         _ => state.messaging.peer_revisions.insert(account, revision),
@@ -331,10 +342,7 @@ pub(super) fn merge_update(
 }
 
 pub(crate) fn merge_names(state: &mut CellState, account: AccountKey, names: VersionedNames) {
-    let stored = state.messaging.peer_names.get_or_insert_with(account, || names.clone());
-    if stored.is_older_than(&names) {
-        *stored = names;
-    }
+    state.messaging.peer_names.insert_if(account, &names.as_view(), |it| it.is_older_than(&names));
 }
 
 /// Gives the names from before [`Rules::V0_5`], which have no revision, that of their readers' feeds.

@@ -5,7 +5,6 @@
 //! and is valid only for a row with its sequence number and no later deletion. One of the cell's own
 //! conversations is kept when its last record leaves the tail. A list fetches what has no preview.
 
-use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,7 +15,8 @@ use super::row::Row;
 use super::view::{Progress, Span};
 use crate::checkpoint::checkpoint_fields;
 use crate::streams::{Record, RecordRef};
-use crate::{CellState, Rules, Table, prefetch_value};
+use crate::table::{PackedTable, PackedValue};
+use crate::{CellState, Rules, Table};
 
 /// A longer message has no preview.
 const MAX_PAYLOAD_BYTES: usize = 512;
@@ -43,7 +43,7 @@ pub(crate) struct Fields<'a, R> {
     title: Option<&'a str>,
 }
 
-/// The end of a conversation, encoded in one allocation that notices and replicas' tables share.
+/// The end of a conversation, encoded in one allocation that notices share.
 #[derive(Clone)]
 pub struct Preview(Arc<[u8]>);
 
@@ -72,14 +72,13 @@ impl Preview {
 
     /// Returns the record, if there is one, with its number and the deletions that it reflects.
     pub fn get_record(&self) -> Option<(Progress, RecordRef<'_>)> {
-        let Fields { progress, record, .. } = self.decode_fields();
-        Some((progress, record?))
+        self.as_view().get_record()
     }
 
     /// Returns the preview for a cell whose accounts have `spans`. If none of them can read the
     /// record, that cell would not learn of its deletion, so it gets only the deletion count.
     pub(super) fn restrict_to_spans<'a>(&self, mut spans: impl Iterator<Item = &'a Span>) -> Self {
-        let (_, last_sequence, _) = self.get_version();
+        let (_, last_sequence, _) = self.as_view().get_version();
         if last_sequence == 0 || spans.any(|span| span.contains_record(last_sequence)) {
             return self.clone();
         }
@@ -89,7 +88,7 @@ impl Preview {
     /// Returns the preview for a cell whose inboxes have `rows`. If one counts a later deletion, the
     /// notice that would replace the record may have passed, so the cell gets only the deletion count.
     pub(super) fn restrict_to_rows<'a>(self, mut rows: impl Iterator<Item = &'a Row>) -> Self {
-        let (deletion_count, ..) = self.get_version();
+        let (deletion_count, ..) = self.as_view().get_version();
         if rows.any(|row| row.progress.deletion_count > deletion_count) {
             self.omit_content()
         } else {
@@ -98,13 +97,13 @@ impl Preview {
     }
 
     fn omit_content(&self) -> Self {
-        let (deletion_count, ..) = self.get_version();
+        let (deletion_count, ..) = self.as_view().get_version();
         Self::new(Progress { last_sequence: 0, deletion_count }, None, None::<&Record>)
     }
 
     /// Returns the preview without its idempotency key, unless the sender, who alone sees that, is in `cell`.
     pub fn omit_foreign_key(&self, cell: CellId) -> Self {
-        let Fields { progress, record, title } = self.decode_fields();
+        let Fields { progress, record, title } = self.as_view().decode_fields();
         match record.filter(|record| record.sender.cell != cell) {
             Some(record) => {
                 Self::new(progress, title, Some(&Record { idempotency_key: None, ..record }))
@@ -115,7 +114,7 @@ impl Preview {
 
     /// Returns whether this preview replaces `other`.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        other.get_version() < self.get_version()
+        other.as_view().get_version() < self.as_view().get_version()
     }
 
     /// Returns the preview for the conversation's own cell, unless it lacks any of `deletion_count`
@@ -126,24 +125,43 @@ impl Preview {
         Some(Self::new(Progress { deletion_count: 0, ..progress }, None, Some(&record)))
     }
 
+    fn as_view(&self) -> PreviewView<'_> {
+        PreviewView(&self.0)
+    }
+}
+
+impl PackedValue for Preview {
+    type View<'a> = PreviewView<'a>;
+}
+
+/// A borrowed [`Preview`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PreviewView<'a>(#[serde(with = "serde_bytes")] &'a [u8]);
+
+impl<'a> PreviewView<'a> {
+    fn get_record(self) -> Option<(Progress, RecordRef<'a>)> {
+        let Fields { progress, record, .. } = self.decode_fields();
+        Some((progress, record?))
+    }
+
     /// A malformed preview reads as an empty one, so that loading need not decode it.
-    fn decode_fields(&self) -> Fields<'_, RecordRef<'_>> {
+    fn decode_fields(self) -> Fields<'a, RecordRef<'a>> {
         let empty = Fields { progress: Progress::default(), record: None, title: None };
-        codec::decode(&self.0).unwrap_or(empty)
+        codec::decode(self.0).unwrap_or(empty)
     }
 
     /// Decodes only `progress`, and the tag of `record` that follows it.
-    fn get_version(&self) -> (u64, u64, bool) {
+    fn get_version(self) -> (u64, u64, bool) {
         let (progress, has_record): (Progress, bool) =
-            codec::decode_next(&mut &*self.0).unwrap_or_default();
+            codec::decode_next(&mut { self.0 }).unwrap_or_default();
         (progress.deletion_count, progress.last_sequence, has_record)
     }
 
-    fn get_time(&self) -> Option<Timestamp> {
+    fn get_time(self) -> Option<Timestamp> {
         self.get_record().map(|(_, record)| record.created_at)
     }
 
-    fn measure_entry(&self) -> u64 {
+    fn measure_entry(self) -> u64 {
         (size_of::<ConversationKey>() + self.0.len()) as u64
     }
 }
@@ -182,7 +200,7 @@ impl LatePreview {
     /// Returns whether the recipient knows of no later record or deletion. Only then is the notice of
     /// the record's deletion, which replaces the preview, certain to be still ahead.
     pub fn is_current(&self, state: &CellState) -> bool {
-        let (deletion_count, last_sequence, _) = self.preview.get_version();
+        let (deletion_count, last_sequence, _) = self.preview.as_view().get_version();
         let recipient = AccountKey { cell: state.cell, index: self.index };
         state.messaging.inboxes.get_row(recipient, self.conversation).is_some_and(|row| {
             row.progress.last_sequence <= last_sequence
@@ -194,7 +212,7 @@ impl LatePreview {
 /// The previews of one cell.
 #[derive(Default)]
 pub struct Previews {
-    previews: Table<ConversationKey, Preview>,
+    previews: PackedTable<ConversationKey, Preview>,
     size_bytes: u64,
     /// The key after which the next eviction samples.
     eviction_key: Table<(), ConversationKey>,
@@ -205,14 +223,14 @@ checkpoint_fields!(Previews { previews, size_bytes, eviction_key });
 impl Previews {
     /// Returns whether `preview` would replace the stored one.
     pub fn is_newer(&self, conversation: ConversationKey, preview: &Preview) -> bool {
-        self.previews.get(&conversation).is_none_or(|it| preview.is_newer_than(it))
+        self.previews
+            .get(&conversation)
+            .is_none_or(|it| it.get_version() < preview.as_view().get_version())
     }
 
     /// Starts loading the stored previews of `conversations`.
     pub(super) fn prefetch_previews(&self, conversations: impl Iterator<Item = ConversationKey>) {
-        for preview in Table::prefetch_values(conversations.map(|key| (&self.previews, key))) {
-            prefetch_value(&*preview.0);
-        }
+        self.previews.prefetch_entries(conversations);
     }
 
     /// Stores `preview` if it is newer, in a cell of `account_count` accounts.
@@ -223,14 +241,8 @@ impl Previews {
         account_count: u32,
         rules: Rules,
     ) {
-        let stored = self.previews.get_or_insert_with(conversation, || {
-            self.size_bytes += preview.measure_entry();
-            preview.clone()
-        });
-        if preview.is_newer_than(stored) {
-            self.size_bytes = self.size_bytes + preview.measure_entry() - stored.measure_entry();
-            *stored = preview;
-        }
+        let preview = preview.as_view();
+        self.store_preview(conversation, preview, |it| it.get_version() < preview.get_version());
         let max_bytes = u64::from(account_count.max(MIN_ACCOUNT_COUNT)) * MAX_BYTES_PER_ACCOUNT;
         while self.size_bytes > max_bytes && !self.previews.is_empty() {
             if rules >= Rules::V0_5 {
@@ -241,25 +253,40 @@ impl Previews {
         }
     }
 
+    fn store_preview(
+        &mut self,
+        conversation: ConversationKey,
+        preview: PreviewView<'_>,
+        should_replace: impl FnOnce(PreviewView<'_>) -> bool,
+    ) {
+        self.size_bytes += preview.measure_entry();
+        self.previews.insert_if(conversation, &preview, |stored| {
+            let is_replaced = should_replace(stored);
+            self.size_bytes -=
+                if is_replaced { stored.measure_entry() } else { preview.measure_entry() };
+            is_replaced
+        });
+    }
+
     pub(super) fn remove_preview(&mut self, conversation: ConversationKey) {
-        self.size_bytes -= self.previews.remove(&conversation).map_or(0, |it| it.measure_entry());
+        self.size_bytes -= self.previews.get(&conversation).map_or(0, PreviewView::measure_entry);
+        self.previews.remove(&conversation);
     }
 
     pub(super) fn remove_previews(&mut self, is_selected: impl Fn(&ConversationKey) -> bool) {
-        let selected = self.previews.iter().map(|(key, _)| *key).filter(is_selected);
+        let selected = self.previews.iter().map(|(key, _)| key).filter(is_selected);
         Vec::from_iter(selected).into_iter().for_each(|key| self.remove_preview(key));
     }
 
     /// Replaces the record `sequence` of one of the cell's own conversations with its tombstone.
     pub(super) fn erase_record(&mut self, conversation: ConversationKey, sequence: u64) {
-        let Some(stored) = self.previews.get_mut(&conversation) else { return };
+        let Some(stored) = self.previews.get(&conversation) else { return };
         if let Some((progress, mut record)) = stored.get_record()
             && progress.last_sequence == sequence
         {
             record.erase_payload();
             let preview = Preview::new(progress, None, Some(&record));
-            self.size_bytes = self.size_bytes + preview.measure_entry() - stored.measure_entry();
-            *stored = preview;
+            self.store_preview(conversation, preview.as_view(), |_| true);
         }
     }
 
@@ -271,18 +298,18 @@ impl Previews {
         let step = (length / (eviction_count * EVICTION_SAMPLE_COUNT)).max(1);
         let start = (hash_integer(self.size_bytes) % step as u64) as usize;
         let entries = self.previews.sample_entries(start, step);
-        let entries = entries.chain(self.previews.range(merged_key..=merged_key));
-        let mut sample = Vec::from_iter(entries.map(|(&key, preview)| (preview.get_time(), key)));
+        let entries = entries.chain(self.previews.get(&merged_key).map(|it| (merged_key, it)));
+        let mut sample = Vec::from_iter(entries.map(|(key, preview)| (preview.get_time(), key)));
         sample.sort_unstable();
         sample.iter().take(eviction_count).for_each(|&(_, key)| self.remove_preview(key));
     }
 
     fn evict_adjacent_preview(&mut self) -> Option<()> {
-        let start =
-            self.eviction_key.get(&()).map_or(Bound::Unbounded, |&key| Bound::Excluded(key));
-        let entries = self.previews.range((start, Bound::Unbounded)).chain(self.previews.iter());
-        let sample =
-            entries.take(EVICTION_SAMPLE_COUNT_V0_4).map(|(&key, it)| (it.get_time(), key));
+        let start = self.eviction_key.get(&()).copied();
+        let unbounded = start.is_none().then(|| self.previews.iter()).into_iter().flatten();
+        let bounded = start.into_iter().flat_map(|key| self.previews.iter_after(key));
+        let entries = unbounded.chain(bounded).chain(self.previews.iter());
+        let sample = entries.take(EVICTION_SAMPLE_COUNT_V0_4).map(|(key, it)| (it.get_time(), key));
         let sample = Vec::from_iter(sample);
         self.eviction_key.insert((), sample.last()?.1);
         self.remove_preview(sample.iter().min()?.1);
@@ -305,7 +332,7 @@ fn find_record_with<'a>(
     state: &'a CellState,
     conversation: ConversationKey,
     progress: Progress,
-    find_preview: impl FnOnce() -> Option<&'a Preview>,
+    find_preview: impl FnOnce() -> Option<PreviewView<'a>>,
 ) -> Option<RecordRef<'a>> {
     let is_local = conversation.get_home_cell() == state.cell;
     let read_tail = || state.streams.get_tail_record(conversation.into(), progress.last_sequence);
@@ -390,6 +417,6 @@ mod tests {
         let size_bytes = previews.previews.iter().map(|(_, it)| it.measure_entry()).sum::<u64>();
         assert_eq!(previews.size_bytes, size_bytes);
         assert!((99..100).contains(&(size_bytes / MAX_BYTES_PER_ACCOUNT)), "{size_bytes}");
-        assert!((4900..5000).all(|time| previews.previews.contains_key(&to_key(time))));
+        assert!((4900..5000).all(|time| previews.previews.get(&to_key(time)).is_some()));
     }
 }

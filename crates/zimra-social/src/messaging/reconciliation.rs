@@ -13,7 +13,7 @@ pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellI
     reset_rows(state, |cell| cells.contains(&cell));
     super::publish_suspensions(state);
     let messaging = &mut state.messaging;
-    let peers = messaging.peer_names.iter().map(|(peer, _)| *peer);
+    let peers = messaging.peer_names.iter().map(|(peer, _)| peer);
     for peer in Vec::from_iter(peers.filter(|peer| cells.contains(&peer.cell))) {
         messaging.peer_names.remove(&peer);
         messaging.peer_revisions.remove(&peer);

@@ -7,6 +7,7 @@ mod dense;
 mod flat;
 mod lazy;
 mod ordered;
+mod packed;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ pub use dense::DenseTable;
 pub(crate) use flat::FlatTable;
 pub(crate) use lazy::Lazy;
 pub use ordered::Table;
+pub(crate) use packed::{PackedTable, PackedValue};
 
 use crate::checkpoint::Encoder;
 use crate::prefetch::{PREFETCH_BATCH_LENGTH, prefetch_range, prefetch_value};
@@ -28,6 +30,8 @@ const PAGE_CAPACITY: usize = 64;
 /// A table with this many pages allocates its next one at once. Most tables are shorter, and the
 /// unused part of that page would be a large share of them.
 const LONG_TABLE_PAGE_COUNT: usize = 16;
+/// The reference counts that precede the value of an `Arc`.
+const COUNT_BYTES: usize = 2 * size_of::<usize>();
 /// The allocator's smallest size classes are this far apart.
 const MIN_CLASS_STEP_BYTES: usize = 16;
 
@@ -66,15 +70,19 @@ impl<T: Clone> DerefMut for Shared<T> {
     }
 }
 
-/// Gives `values` a capacity of at least `length`. Unlike doubling, it stops at the allocator's next
-/// size class, of which there are four for each power of two.
+/// Gives `values` a capacity of at least `length`. Unlike doubling, it stops at the next size class.
 #[inline]
 pub(crate) fn reserve_size_class<T>(values: &mut Vec<T>, length: usize) {
     if length > values.capacity() {
-        let size_bytes = (length * size_of::<T>()).max(MIN_CLASS_STEP_BYTES * 4);
-        let class_bytes = size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2));
-        values.reserve_exact(class_bytes / size_of::<T>() - values.len());
+        let capacity = round_to_size_class(length * size_of::<T>()) / size_of::<T>();
+        values.reserve_exact(capacity - values.len());
     }
+}
+
+/// Returns what the allocator takes for `size_bytes`. It has four sizes for each power of two.
+fn round_to_size_class(size_bytes: usize) -> usize {
+    let size_bytes = size_bytes.max(MIN_CLASS_STEP_BYTES * 4);
+    size_bytes.next_multiple_of(1 << (size_bytes.ilog2() - 2))
 }
 
 /// Returns the empty vector of the page that follows `page_count` full ones.
@@ -85,7 +93,6 @@ fn allocate_page<T>(page_count: usize) -> Vec<T> {
 /// Starts loading the reference counts of `pointer`, which precede its value.
 #[inline]
 fn prefetch_counts<T>(pointer: &Arc<T>) {
-    const COUNT_BYTES: usize = 2 * size_of::<usize>();
     prefetch_range(Arc::as_ptr(pointer).wrapping_byte_sub(COUNT_BYTES).cast(), COUNT_BYTES);
 }
 

@@ -110,6 +110,27 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
     where
         K: 'a,
     {
+        Self::prefetch_selected(keys, Result::ok)
+    }
+
+    /// Like [`Self::prefetch_values`], for the results of [`Self::get_floor`]. It may omit a few.
+    pub(super) fn prefetch_floors<'a>(
+        keys: impl Iterator<Item = (&'a Self, K)>,
+    ) -> PrefetchBatch<&'a V>
+    where
+        K: 'a,
+    {
+        Self::prefetch_selected(keys, |result| result.map_or_else(|it| it.checked_sub(1), Some))
+    }
+
+    /// `select_index` gets the result of [`Page::find_key`].
+    fn prefetch_selected<'a>(
+        keys: impl Iterator<Item = (&'a Self, K)>,
+        select_index: impl Fn(Result<usize, usize>) -> Option<usize>,
+    ) -> PrefetchBatch<&'a V>
+    where
+        K: 'a,
+    {
         // The binary searches of the separators advance in lockstep.
         let mut searches = PrefetchBatch::from_iter(
             keys.map(|(table, key)| (table, key, 0..table.separators.len())),
@@ -136,7 +157,9 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
             prefetch_value(page.keys.as_slice());
         }
         prefetch_values(
-            pages.into_iter().filter_map(|(page, key)| page.values.get(page.find_key(key).ok()?)),
+            pages
+                .into_iter()
+                .filter_map(|(page, key)| page.values.get(select_index(page.find_key(key))?)),
         )
     }
 
@@ -211,18 +234,34 @@ impl<K: Ord + Clone, V: Clone> Table<K, V> {
         self.list_slices(bounds).map(|(keys, _)| keys.len()).sum()
     }
 
-    /// Lists every `step`th entry from the one with index `start` on, without visiting the others.
-    pub(crate) fn sample_entries(
-        &self,
-        start: usize,
-        step: usize,
-    ) -> impl Iterator<Item = (&K, &V)> {
-        let mut next_index = start;
-        self.pages.iter().flat_map(move |page| {
-            let indexes = (next_index..page.keys.len()).step_by(step);
-            next_index = next_index + indexes.len() * step - page.keys.len();
-            indexes.map(|index| (&page.keys[index], &page.values[index]))
-        })
+    /// Returns the entry with the greatest key that is at most `key`.
+    pub(super) fn get_floor(&self, key: &K) -> Option<(&K, &V)> {
+        let (page_index, index) = self.find_floor(key)?;
+        let page = &self.pages[page_index];
+        Some((&page.keys[index], &page.values[index]))
+    }
+
+    /// Like [`Self::get_floor`], for writing.
+    pub(super) fn get_floor_mut(&mut self, key: &K) -> Option<(K, &mut V)> {
+        let position @ (page_index, index) = self.find_floor(key)?;
+        Some((self.pages[page_index].keys[index].clone(), self.get_value_mut(position)))
+    }
+
+    fn find_floor(&self, key: &K) -> Option<Position> {
+        match self.find_position(key) {
+            Ok(position) => Some(position),
+            Err((0, 0)) => None,
+            Err((page_index, 0)) => {
+                Some((page_index - 1, self.pages[page_index - 1].keys.len() - 1))
+            }
+            Err((page_index, index)) => Some((page_index, index - 1)),
+        }
+    }
+
+    /// Lists the current values, which later changes do not affect.
+    pub(super) fn copy_values(&self) -> impl Iterator<Item = V> + use<K, V> {
+        let pages = clone_pages(&self.pages, |page| page).into_iter();
+        pages.flat_map(|page| (0..page.keys.len()).map(move |index| page.values[index].clone()))
     }
 
     /// Lists the part of each page that is within `bounds`.

@@ -4,7 +4,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use bytes::Bytes;
 use proptest::prelude::*;
 
-use super::{DenseTable, Shared, Table};
+use super::{DenseTable, Lazy, PackedTable, PackedValue, Shared, Table};
 use crate::checkpoint::{Checkpoint, checkpoint_fields, load_chunk, take_checkpoint};
 
 #[derive(Default)]
@@ -22,7 +22,48 @@ fn load_checkpoint<T: Checkpoint + Default>(chunks: impl IntoIterator<Item = Byt
     state
 }
 
+impl PackedValue for String {
+    type View<'a> = &'a str;
+}
+
 proptest! {
+    /// Runs of keys make chunks fill, split and empty, and move the first key.
+    #[test]
+    fn packed_table_matches_table(
+        runs in prop::collection::vec((0..3_u8, 0..600_u32, 0..200_u32, 0..40_usize), 1..20),
+    ) {
+        let (mut packed, mut model) = (PackedTable::<u32, String>::default(), Table::default());
+        for (kind, start, length, size_root) in runs {
+            let (checkpoint, expected) = (take_checkpoint(&packed), take_checkpoint(&model));
+            let (text, step) = ("x".repeat(size_root * size_root), size_root % 3 + 1);
+            for key in (start..start + length).step_by(step) {
+                if kind == 0 {
+                    packed.remove(&key);
+                    model.remove(&key);
+                } else {
+                    packed.insert_if(key, &&*text, |_| kind == 1);
+                    if kind == 1 || !model.contains_key(&key) {
+                        model.insert(key, text.clone());
+                    }
+                }
+            }
+            prop_assert!(checkpoint.eq(expected));
+            if kind == 2 {
+                packed = load_checkpoint(take_checkpoint(&packed));
+            }
+            let entries = model.iter().map(|(&key, text): (_, &String)| (key, text.as_str()));
+            let entries = Vec::from_iter(entries);
+            let list_entries = || entries.iter().copied();
+            prop_assert_eq!(packed.len(), entries.len());
+            prop_assert!(packed.iter().eq(list_entries()));
+            prop_assert!(packed.iter_after(start).eq(list_entries().filter(|it| it.0 > start)));
+            let sample = list_entries().skip(size_root).step_by(size_root + step);
+            prop_assert!(packed.sample_entries(size_root, size_root + step).eq(sample));
+            packed.prefetch_entries(start..start + 9);
+            prop_assert!((0..800).all(|key| packed.get(&key) == model.get(&key).map(|it| &**it)));
+        }
+    }
+
     /// Runs of keys make pages fill, split, empty and merge.
     #[test]
     fn table_matches_btree_map(
@@ -98,6 +139,23 @@ fn checkpoint_is_chunked_and_ignores_later_writes() {
     assert_eq!((loaded.counter, loaded.texts.len()), (7, ROW_COUNT));
     assert!(loaded.map.iter().map(|(_, value)| *value).eq(0..ROW_COUNT));
     assert!(loaded.texts.iter().all(|(index, text)| **text == index.to_string()));
+}
+
+#[test]
+fn lazy_values_are_saved_whether_unused_read_or_written() {
+    let mut table = DenseTable::<Lazy<String>>::default();
+    (0..200).for_each(|index| _ = table.push(index.to_string().into()));
+    let mut table: DenseTable<Lazy<String>> = load_checkpoint(take_checkpoint(&table));
+    let earlier = take_checkpoint(&table);
+    (0..200)
+        .step_by(2)
+        .for_each(|index| assert_eq!(**table.get(index).unwrap(), index.to_string()));
+    (0..200).step_by(3).for_each(|index| table.get_or_default(index).push('!'));
+    for (checkpoint, suffix) in [(earlier, ""), (take_checkpoint(&table), "!")] {
+        let loaded: DenseTable<String> = load_checkpoint(checkpoint);
+        let expected = (0..200).map(|it| format!("{it}{}", if it % 3 == 0 { suffix } else { "" }));
+        assert!(loaded.iter().map(|(_, text)| text.clone()).eq(expected));
+    }
 }
 
 #[test]
