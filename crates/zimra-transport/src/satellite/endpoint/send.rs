@@ -25,6 +25,8 @@ const PEER_WRITE_BYTES: usize = 224 * 1024;
 /// Once a turn has this much output for clients, each client's is written as soon as the next
 /// client's begins, while it is still in the processor's cache.
 const EARLY_WRITE_THRESHOLD_BYTES: usize = 128 * 1024;
+/// Less waits for the flush, because the replies to writes and events of many clients alternate.
+const MIN_EARLY_WRITE_BYTES: usize = 2 * 1024;
 
 /// The output for clients since the last flush.
 #[derive(Default)]
@@ -132,7 +134,7 @@ impl Endpoint {
         };
         // The connection stays queued for the flush, which meets any error again and handles it.
         let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
-        if connection.is_queued_for_write
+        if connection.stream.count_unsent_bytes() >= MIN_EARLY_WRITE_BYTES
             && !connection.is_write_blocked
             && connection.stream.flush_output(sent_bytes).is_ok()
             && next.stream.output.is_empty()
