@@ -7,7 +7,8 @@
 //! |---|---|
 //! | `listener` | accepts sockets, and passes each to the service that it names |
 //! | `liveness` | answers peers that probe whether this satellite is starved or has failed |
-//! | `workers` | runs the links to other satellites, and while light also all workers with their terminals |
+//! | `workers` | runs the links to other satellites, and all workers with their terminals while light |
+//! | `links` | runs the links, while the satellite is busy |
 //! | `worker-N` | runs worker `N` and possibly others, with their terminals, while the satellite is busy |
 //! | `terminals-N` | runs terminals of worker `N` and possibly of others, while their workers are busy |
 //! | `wal` | commits the log batches of all workers together |

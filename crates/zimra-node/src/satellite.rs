@@ -246,9 +246,8 @@ impl Satellite {
         self.links.start.call_once(|| {
             let (satellite, mailbox) = (self.clone(), self.links.mailbox.clone());
             self.threads.spawn_finite_thread("workers", move || {
-                let links = Some(Links::new(satellite.clone(), mailbox));
-                let components = Components { links, ..Components::default() };
-                Runner::new(satellite).context(NO_EVENT_LOOP)?.run_components(components)
+                let links = Links::new(satellite.clone(), mailbox);
+                Runner::new(satellite).context(NO_EVENT_LOOP)?.run_main_thread(links)
             });
         });
         &self.links.mailbox

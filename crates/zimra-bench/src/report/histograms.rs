@@ -7,8 +7,8 @@ use super::metrics::{Distribution, Metrics};
 use crate::monitor::SatelliteLogs;
 
 /// The names of the threads, without a worker's index.
-const THREAD_KINDS: [&str; 7] =
-    ["workers", "worker", "terminals", "wal", "archive", "password-hash", "cleanup"];
+const THREAD_KINDS: [&str; 8] =
+    ["workers", "links", "worker", "terminals", "wal", "archive", "password-hash", "cleanup"];
 /// A histogram with fewer samples has no p99.
 const MIN_WORST_SAMPLE_COUNT: u64 = 100;
 

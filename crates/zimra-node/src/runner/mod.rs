@@ -4,7 +4,7 @@
 //! messages through mailboxes, so any of them can move to another thread between two turns.
 //!
 //! A light satellite runs all on one thread, where they share each wake-up, write and log sync. When
-//! that is busy, all workers leave it with their terminals, so that no frame waits for a worker's turn.
+//! that is busy, the links leave it, so that no frame waits for a worker's turn.
 //! A busy thread of workers or of terminals gives half of them to a new one, and that of a single worker
 //! gives its terminals away. A light thread passes its components to one that has room, and ends.
 
@@ -97,6 +97,8 @@ pub(crate) struct Runner {
     satellite: Arc<Satellite>,
     event_loop: EventLoop,
     components: Components,
+    /// The thread on which a light satellite runs. It never passes its components on.
+    is_main: bool,
     /// Both are empty between turns.
     arrivals: Vec<Components>,
     output: TurnOutput,
@@ -113,9 +115,16 @@ impl Runner {
             satellite,
             event_loop: EventLoop::new(Pacer::new(poll_interval, request_interval), wait_counts)?,
             components: Components::default(),
+            is_main: false,
             arrivals: Vec::new(),
             output: TurnOutput::default(),
         })
+    }
+
+    /// Runs `links` on the calling thread, into which all others merge.
+    pub(crate) fn run_main_thread(self, links: Links) -> Result<()> {
+        let components = Components { links: Some(links), ..Components::default() };
+        Self { is_main: true, ..self }.run_components(components)
     }
 
     /// Runs `components` on the calling thread. Returns when it has passed them all on.
@@ -135,8 +144,8 @@ impl Runner {
             }
             let component_count = self.components.count_components();
             // A light satellite does not wake up to measure its load.
-            let may_merge = self.components.links.is_none()
-                || satellite.runner_metrics.thread_count.load(Relaxed) > 1;
+            let may_merge =
+                !self.is_main || satellite.runner_metrics.thread_count.load(Relaxed) > 1;
             if let Some(turn_lateness) =
                 self.run_turn(may_merge.then(|| utilization.poll_timeout()))?
             {
@@ -199,12 +208,13 @@ impl Runner {
     fn split_thread(&mut self) {
         let Components { links, workers, terminals } = &mut self.components;
         let (moved_worker_count, moved_shard_count) = match (links.is_some(), workers.len()) {
-            (true, count) => (count, 0),
+            (true, 0) => return,
+            (true, _) => (0, 0),
             (false, 0) => (0, terminals.len() / 2),
             (false, 1) => (0, terminals.len()),
             (false, count) => (count / 2, 0),
         };
-        if moved_worker_count + moved_shard_count == 0 {
+        if links.is_none() && moved_worker_count + moved_shard_count == 0 {
             return;
         }
         let Ok(runner) = Self::new(self.satellite.clone()) else { return };
@@ -212,20 +222,26 @@ impl Runner {
         let mut shards = terminals.split_off(terminals.len() - moved_shard_count);
         let is_moved = |index| workers.iter().any(|worker| worker.index == index);
         shards.extend(terminals.extract_if(.., |it| is_moved(it.id.worker_index)));
-        let name = match workers.first() {
-            Some(worker) => format!("worker-{}", worker.index),
-            None => format!("terminals-{}", shards[0].id.worker_index),
+        let moved = Components { links: links.take(), workers, terminals: shards };
+        let name = match moved.get_owner() {
+            Owner::Links => "links".to_owned(),
+            Owner::Worker(index) => format!("worker-{index}"),
+            Owner::Terminals(id) => format!("terminals-{}", id.worker_index),
         };
-        let moved = Components { links: None, workers, terminals: shards };
+        // Otherwise the links could merge into a thread that is merging into theirs.
+        self.components.record_load(&self.satellite.thread_loads, 1.0);
         self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
     }
 
     /// Publishes the thread's `load`, and passes its components to threads that have room for them.
     /// Returns whether it did.
     fn merge_thread(&mut self, load: f64) -> bool {
-        let Self { satellite, components, .. } = self;
+        let Self { satellite, components, is_main, .. } = self;
         let (owner, loads) = (components.get_owner(), &satellite.thread_loads);
         components.record_load(loads, load);
+        if *is_main {
+            return false;
+        }
         let worker_indexes =
             Vec::from_iter(components.terminals.iter().map(|it| it.id.worker_index));
         // Terminals must go on refusing the requests for a worker that is blocked.

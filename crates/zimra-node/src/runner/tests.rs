@@ -129,7 +129,7 @@ fn serve_client<T: Send>(runner: &mut Runner, run_client: impl FnOnce() -> T + S
 }
 
 #[test]
-fn workers_leave_with_their_connections_under_load_and_return_once_light() {
+fn links_and_then_half_of_the_workers_leave_under_load_and_return_once_light() {
     let (_root, mut runner, connector) = start_satellite();
     let mut client = serve_client(&mut runner, || Client::connect(&connector));
     for _ in 0..2 {
@@ -139,27 +139,19 @@ fn workers_leave_with_their_connections_under_load_and_return_once_light() {
             for _ in 0..5 {
                 runner.run_turn(Some(read_monotonic_clock() + Duration::from_millis(1))).unwrap();
             }
-            runner.split_thread();
-            assert_eq!(runner.components.count_components(), (0, 0));
+            for expected_counts in [(2, 4), (1, 2)] {
+                runner.split_thread();
+                assert!(runner.components.links.is_none());
+                assert_eq!(runner.components.count_components(), expected_counts);
+            }
+            runner.components.record_load(&runner.satellite.thread_loads, 1.0);
             run_until(&mut runner, |_| client.is_finished());
         });
-        run_until(&mut runner, |components| components.count_components() == (2, 4));
+        runner.components.record_load(&runner.satellite.thread_loads, 0.0);
+        run_until(&mut runner, |it| it.links.is_some() && it.count_components() == (2, 4));
         serve_client(&mut runner, || client.exchange_pings(10));
     }
     assert_eq!(runner.satellite.runner_metrics.thread_count.load(Relaxed), 0);
-}
-
-#[test]
-fn thread_without_links_gives_away_half_of_its_workers_and_gets_them_back() {
-    let (_root, mut runner, connector) = start_satellite();
-    let mut client = serve_client(&mut runner, || Client::connect(&connector));
-    let _links = runner.components.links.take();
-    runner.split_thread();
-    assert_eq!(runner.components.count_components(), (1, 2));
-    runner.components.record_load(&runner.satellite.thread_loads, 0.0);
-    serve_client(&mut runner, || client.exchange_pings(10));
-    run_until(&mut runner, |components| components.count_components() == (2, 4));
-    serve_client(&mut runner, || client.exchange_pings(10));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! [`ThreadLoads`]: the load of each thread, which decides what merges where.
 //!
 //! A thread is reached through the mailbox of its *owner*: the links, or else its first worker or
-//! terminals. An owner leaves its thread only when that ends. A thread that merges removes itself under the lock, so
+//! terminals. A message for an owner moves with it. A thread that merges removes itself under the lock, so
 //! no two threads send their components to each other.
 
 use std::collections::BTreeMap;
@@ -31,7 +31,10 @@ pub(crate) struct ThreadLoads(Mutex<BTreeMap<Owner, Thread>>);
 
 impl ThreadLoads {
     pub(super) fn record_load(&self, owner: Owner, worker_indexes: Vec<u8>, load: f64) {
-        self.lock_threads().insert(owner, Thread { worker_indexes, load });
+        let mut threads = self.lock_threads();
+        // The thread had another owner before it took the links.
+        worker_indexes.iter().for_each(|&index| _ = threads.remove(&Owner::Worker(index)));
+        threads.insert(owner, Thread { worker_indexes, load });
     }
 
     /// Returns the thread for a worker that starts.
@@ -49,8 +52,12 @@ impl ThreadLoads {
     ) -> Option<Owner> {
         let mut threads = self.lock_threads();
         let is_sibling = |other| other != owner && discriminant(&other) == discriminant(&owner);
-        let links = matches!(owner, Owner::Worker(_)).then_some(Owner::Links);
-        let target = find_lightest_thread(&threads, is_sibling).or(links)?;
+        let mut workers = threads.keys().filter(|it| matches!(it, Owner::Worker(_)));
+        let target = match owner {
+            Owner::Links => *workers.next().filter(|_| workers.next().is_none())?,
+            Owner::Worker(_) => find_lightest_thread(&threads, is_sibling).unwrap_or(Owner::Links),
+            Owner::Terminals(_) => find_lightest_thread(&threads, is_sibling)?,
+        };
         let load = threads.get(&owner)?.load + threads.get(&target).map_or(0.0, |it| it.load);
         if load >= MAX_MERGED_LOAD || !is_running(target) {
             return None;
@@ -115,6 +122,15 @@ mod tests {
         assert_eq!(create_loads(0.4, &[0.3]).merge_thread(Owner::Worker(0), |_| true), None);
         let loads = create_loads(0.3, &[0.3]);
         assert_eq!(loads.merge_thread(Owner::Worker(0), |_| true), Some(Owner::Links));
+        assert_eq!(loads.select_thread(), Owner::Links);
+    }
+
+    #[test]
+    fn links_join_only_the_last_thread_of_workers_and_become_its_owner() {
+        assert_eq!(create_loads(0.1, &[0.1, 0.1]).merge_thread(Owner::Links, |_| true), None);
+        let loads = create_loads(0.1, &[0.1]);
+        assert_eq!(loads.merge_thread(Owner::Links, |_| true), Some(Owner::Worker(0)));
+        loads.record_load(Owner::Links, vec![0], 0.2);
         assert_eq!(loads.select_thread(), Owner::Links);
     }
 
