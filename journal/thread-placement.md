@@ -1,6 +1,6 @@
 # Threads that follow the load
 
-Later changes are in [light-satellites.md](light-satellites.md).
+Later changes are in [light-satellites.md](light-satellites.md) and [threads-merge-by-load.md](threads-merge-by-load.md).
 
 ## Problem
 
