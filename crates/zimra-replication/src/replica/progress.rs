@@ -197,7 +197,10 @@ impl Progress {
             self.reset(context, group, log);
         }
         self.replica = Some(response.replica);
-        self.epoch = Some(response.epoch);
+        // The replica has ignored any commit notice that arrived between its two grants.
+        if self.epoch.replace(response.epoch).is_some_and(|epoch| epoch != response.epoch) {
+            self.announced_commit_index = 0;
+        }
         match response.outcome {
             Ok(last) if log.contains(last) => {
                 let size_bytes = (log.count_bytes_after(self.match_index))

@@ -296,3 +296,25 @@ fn longest_read_lease_keeps_its_margin_after_the_queueing_has_ended() {
     assert_eq!(cluster.statistics.election_count, 0);
     cluster.wait_until(from_ms(750), has_failed_over);
 }
+
+#[test]
+fn commit_notice_that_arrives_between_two_grants_is_repeated() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(from_ms(2000));
+    cluster.intercept =
+        |frame| frame.to == 1 && frame.contains(|it| matches!(it, GroupMessage::Append(_)));
+    cluster.propose(0, 0).unwrap();
+    let append = cluster.intercepted[0].clone();
+    cluster.send_frame(append.clone(), from_ms(1));
+    cluster.wait_until(from_ms(50), |cluster| cluster.statistics.applied_count == 1);
+    cluster.cut_links.insert((0, 1));
+    cluster.run_for(from_ms(1000));
+    cluster.cut_links.clear();
+    cluster.run_for(from_ms(1000));
+    // A late copy of the append binds the follower again, and so ends the holder's probes.
+    cluster.send_frame(append, from_ms(1));
+    cluster.run_for(from_ms(50));
+    cluster.intercept = |_| false;
+    let get_commit_index = |cluster: &Cluster, node| cluster.get_status(node).unwrap().commit_index;
+    cluster.wait_until(from_ms(2000), |it| get_commit_index(it, 1) == get_commit_index(it, 0));
+}
