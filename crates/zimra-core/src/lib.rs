@@ -25,6 +25,7 @@ mod directory;
 mod executor;
 mod group_state;
 mod groups;
+mod health_table;
 mod host;
 mod image;
 mod ingress;

@@ -400,7 +400,7 @@ impl NodeCore {
             }
             Input::Slots(slots) => {
                 groups.engine.borrow_mut().set_slots(slots.clone());
-                self.sender.calls.borrow_mut().router.peers.slots = slots.clone();
+                self.sender.borrow_health().slots = slots.clone();
                 worker.slots.replace(slots);
             }
             Input::DiskFull(is_full) => {
@@ -421,7 +421,7 @@ impl NodeCore {
         let relay_routes = RelayRoutes(&self.worker);
         // A relayed frame shows nothing about the direct path, which bursts and most replication take.
         if relay.is_none() {
-            calls.borrow_mut().router.peers.record_frame(now, from);
+            self.sender.borrow_health().record_frame(now, from);
         }
         let mut remainder = &frame[..];
         while !remainder.is_empty() {
@@ -446,7 +446,11 @@ impl NodeCore {
                     }
                     let message = frame.slice_ref(message);
                     let _scope = MemoryPart::Logs.enter_scope();
-                    self.groups.engine.borrow_mut().handle_message(now, from, message)?;
+                    let report =
+                        self.groups.engine.borrow_mut().handle_message(now, from, message)?;
+                    if let Some(health) = report {
+                        self.sender.borrow_health().record_health(now, from, health);
+                    }
                 }
                 PeerMessage::HolderCall(caller, route, body) => {
                     self.callee.accept_holder_call(caller, route, frame.slice_ref(body));
@@ -526,7 +530,7 @@ impl NodeCore {
     fn update_impairment(&mut self, now: MonotonicTime) {
         if let Some(pressure) = self.pressure.take() {
             let Worker { schedule, address, .. } = &*self.worker;
-            let reports = self.groups.engine.borrow_mut().list_peer_health(now);
+            let reports = self.sender.borrow_health().list_health(now);
             let peers = Vec::from_iter(reports.into_iter().map(|(satellite, health)| PeerReport {
                 health,
                 is_on_same_host: schedule.get_host(satellite)

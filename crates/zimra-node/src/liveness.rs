@@ -13,13 +13,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::thread::gettid;
 use zimra_core::ProbeAnswer;
+use zimra_protocol::timing::{HEARTBEAT_INTERVAL, PROBE_INTERVAL};
 use zimra_protocol::{MonotonicTime, SatelliteId};
 use zimra_transport::{ProbeReply, ProbeResponder, Prober, read_monotonic_clock};
 
 use crate::satellite::Satellite;
-
-/// A runnable thread is late if it has ended no turn for this long: the interval of its heartbeats.
-const LATE_TURN_DURATION: Duration = Duration::from_millis(100);
 
 /// The progress of one runner's thread.
 pub(crate) struct TurnClock {
@@ -34,11 +32,11 @@ impl TurnClock {
         self.turn_ended_at_us.store(now.0, Relaxed);
     }
 
-    /// Returns whether the thread is late and runnable, and has lacked a core for most of that time.
+    /// Returns whether the thread is runnable and late for a heartbeat, and has lacked a core for most of that time.
     fn is_starved(&self, now: MonotonicTime) -> bool {
         let turn_ended_at = MonotonicTime(self.turn_ended_at_us.load(Relaxed));
         // The calling thread has a core, and its long sleep would look like a late turn.
-        if now - turn_ended_at < LATE_TURN_DURATION || self.thread_id == gettid().as_raw_pid() {
+        if now - turn_ended_at < HEARTBEAT_INTERVAL || self.thread_id == gettid().as_raw_pid() {
             return false;
         }
         let Some(cpu_time) = read_runnable_cpu_time(self.thread_id) else { return false };
@@ -46,7 +44,7 @@ impl TurnClock {
         if sample.0 <= turn_ended_at {
             *sample = (now, cpu_time);
         }
-        2 * (cpu_time - sample.1) <= (now - sample.0).max(LATE_TURN_DURATION)
+        2 * (cpu_time - sample.1) <= (now - sample.0).max(HEARTBEAT_INTERVAL)
     }
 }
 
@@ -82,7 +80,7 @@ impl Liveness {
             if !runners.iter().any(|runner| runner.is_starved(now)) {
                 return false;
             }
-            self.starved_until_us.store((now + 2 * LATE_TURN_DURATION).0, Relaxed);
+            self.starved_until_us.store((now + PROBE_INTERVAL).0, Relaxed);
         }
         true
     }
@@ -206,7 +204,7 @@ mod tests {
     fn blocked_thread_is_not_starved() {
         watch_work(thread::park, |clock| {
             while read_runnable_cpu_time(clock.thread_id).is_some() {}
-            assert!(!clock.is_starved(read_monotonic_clock() + LATE_TURN_DURATION));
+            assert!(!clock.is_starved(read_monotonic_clock() + HEARTBEAT_INTERVAL));
         });
     }
 
@@ -216,11 +214,11 @@ mod tests {
             let start = read_monotonic_clock();
             clock.record_turn_end(start);
             assert!(!clock.is_starved(start));
-            assert!(clock.is_starved(start + LATE_TURN_DURATION));
-            let limit = clock.first_late_sample.lock().unwrap().1 + 2 * LATE_TURN_DURATION;
+            assert!(clock.is_starved(start + HEARTBEAT_INTERVAL));
+            let limit = clock.first_late_sample.lock().unwrap().1 + 2 * HEARTBEAT_INTERVAL;
             while read_runnable_cpu_time(clock.thread_id) < Some(limit) {}
-            assert!(!clock.is_starved(start + 3 * LATE_TURN_DURATION));
-            assert!(clock.is_starved(start + 1000 * LATE_TURN_DURATION));
+            assert!(!clock.is_starved(start + 3 * HEARTBEAT_INTERVAL));
+            assert!(clock.is_starved(start + 1000 * HEARTBEAT_INTERVAL));
         });
     }
 }

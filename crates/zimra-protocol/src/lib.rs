@@ -30,6 +30,7 @@ mod scheduling;
 mod slots;
 mod state_machine;
 mod time;
+pub mod timing;
 
 pub use cipher::{CursorKind, IdCipher, STRICT_GENERATION_FLAG};
 pub use error::{Error, ErrorCode};

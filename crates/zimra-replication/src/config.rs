@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use zimra_protocol::timing::{
+    ELECTION_TIMEOUT, FAILOVER_TIMEOUT, HEARTBEAT_INTERVAL, LEASE_MARGIN, MAX_FAILURE_TIMEOUT,
+};
+
 /// Timeouts and bounds. `election_timeout` and `max_postponement` must be equal on all satellites.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -48,14 +52,14 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            heartbeat_interval: Duration::from_millis(100),
-            election_timeout: Duration::from_millis(700),
-            max_postponement: Duration::from_millis(900),
-            lease_margin: Duration::from_millis(200),
-            proposal_timeout: Duration::from_millis(1500),
-            disk_stall_timeout: Duration::from_secs(1),
+            heartbeat_interval: HEARTBEAT_INTERVAL,
+            election_timeout: ELECTION_TIMEOUT,
+            max_postponement: MAX_FAILURE_TIMEOUT - ELECTION_TIMEOUT,
+            lease_margin: LEASE_MARGIN,
+            proposal_timeout: FAILOVER_TIMEOUT,
+            disk_stall_timeout: 10 * HEARTBEAT_INTERVAL,
             orphan_timeout: Duration::from_secs(10),
-            max_replication_lag: Duration::from_millis(50),
+            max_replication_lag: HEARTBEAT_INTERVAL / 2,
             hedge_delay: Some(Duration::from_millis(15)),
             max_uncommitted_bytes: 4 << 20,
             max_log_bytes: 16 << 20,

@@ -1,9 +1,8 @@
-//! [`HealthTable`]: the [`Health`] that each peer has last reported.
+//! What a satellite reports about its own state: its [`Health`], and the answer to a probe.
 //!
 //! Heartbeats and their responses both carry the sender's health, so a holder knows that of its
 //! followers, and a follower that of its holders. No decision about safety depends on it.
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{MonotonicTime, SatelliteId};
 
@@ -36,23 +35,4 @@ pub struct ProbeAnswer {
     pub started_at: MonotonicTime,
     /// Whether a thread of this satellite is waiting for a core.
     pub is_local_starved: bool,
-}
-
-/// It has at most one entry for each slot of the constellation.
-#[derive(Default)]
-pub(crate) struct HealthTable(FxHashMap<SatelliteId, (Health, MonotonicTime)>);
-
-impl HealthTable {
-    pub(crate) fn record_report(&mut self, now: MonotonicTime, from: SatelliteId, health: Health) {
-        self.0.insert(from, (health, now));
-    }
-
-    /// Removes the reports that were received before `oldest_time`, and lists the others.
-    pub(crate) fn list_reports(
-        &mut self,
-        oldest_time: MonotonicTime,
-    ) -> Vec<(SatelliteId, Health)> {
-        self.0.retain(|_, (_, received_at)| *received_at >= oldest_time);
-        self.0.iter().map(|(&satellite, &(health, _))| (satellite, health)).collect()
-    }
 }

@@ -14,7 +14,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 
 use crate::confirmation::PeerConfirmation;
-use crate::health::HealthTable;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
 use crate::sync_lag::SyncLag;
@@ -281,8 +280,6 @@ pub(crate) struct Peers {
     /// Peers whose first heartbeat does not wait for the next interval.
     added: Vec<SatelliteId>,
     pub(crate) local_health: Health,
-    /// It also has the satellites that send heartbeats to this engine.
-    pub(crate) health_table: HealthTable,
 }
 
 impl Peers {

@@ -4,9 +4,9 @@
 //! skip the cell if they can be answered without it, and one task probes it until it answers.
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+pub(crate) use zimra_protocol::timing::FAILOVER_TIMEOUT;
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::TypedRequest;
 
@@ -14,8 +14,6 @@ use crate::accounts::GetSummaries;
 use crate::service::EXPIRY_INTERVAL;
 use crate::{CallOptions, CellCall, CellReply, Service};
 
-/// The longest time for which a failover stalls a cell.
-pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The marks from which only a timeout adds another.
 const MAX_PROBED_CELLS: usize = 4096;
 

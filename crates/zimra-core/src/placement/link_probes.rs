@@ -8,13 +8,12 @@
 //!
 //! A holder whose frames queue although it has CPU time asks a follower for a similar check.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use event_listener::Event;
 use futures::future::join;
-use rustc_hash::FxHashMap;
+use zimra_protocol::timing::HEARTBEAT_INTERVAL;
 use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId};
 
 use crate::groups::Groups;
@@ -33,7 +32,7 @@ pub(crate) const SLOW_LINK_DURATION: Duration = CHECK_INTERVAL.saturating_mul(3)
 /// The time for which the holder measures its own rate.
 const SAMPLE_DURATION: Duration = Duration::from_millis(400);
 /// How long a burst may take beyond its round trip.
-const BURST_TIMEOUT: Duration = Duration::from_millis(100);
+const BURST_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 /// The multiple of the holder's rate that a link must have, for checkpoints and rising load.
 const HEADROOM_FACTOR: f64 = 2.0;
 /// A holder that would ask for less has too little traffic to need a check.
@@ -45,9 +44,6 @@ pub(crate) struct LinkProbes {
     groups: Rc<Groups>,
     scheduler: Rc<Scheduler>,
     sender: Rc<CallSender>,
-    next_check_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
-    /// When the newest probe that each satellite has answered was sent.
-    answered_times: RefCell<FxHashMap<SatelliteId, MonotonicTime>>,
     burst_received: Event,
     link_congested: Event,
 }
@@ -59,17 +55,8 @@ impl LinkProbes {
         scheduler: Rc<Scheduler>,
         sender: Rc<CallSender>,
     ) -> Self {
-        let (next_check_times, answered_times, burst_received, link_congested) = Default::default();
-        Self {
-            worker,
-            groups,
-            scheduler,
-            sender,
-            next_check_times,
-            answered_times,
-            burst_received,
-            link_congested,
-        }
+        let (burst_received, link_congested) = Default::default();
+        Self { worker, groups, scheduler, sender, burst_received, link_congested }
     }
 
     /// Checks each other satellite that is due to own the held `cell`. It runs until it is cancelled.
@@ -129,9 +116,7 @@ impl LinkProbes {
     }
 
     pub(crate) fn handle_burst(&self, from: SatelliteId, sent_at: MonotonicTime) {
-        let mut times = self.answered_times.borrow_mut();
-        let time = times.entry(from).or_default();
-        *time = sent_at.max(*time);
+        self.sender.borrow_health().record_link_burst(from, sent_at);
         self.burst_received.notify(usize::MAX);
     }
 
@@ -140,10 +125,8 @@ impl LinkProbes {
     }
 
     fn reserve_check(&self, satellite: SatelliteId) -> bool {
-        let (now, mut times) =
-            (self.worker.get_time().monotonic, self.next_check_times.borrow_mut());
-        times.retain(|_, time| now < *time);
-        !times.contains_key(&satellite) && times.insert(satellite, now + CHECK_INTERVAL).is_none()
+        let now = self.worker.get_time().monotonic;
+        self.sender.borrow_health().reserve_link_check(now, satellite, now + CHECK_INTERVAL)
     }
 
     fn find_follower(&self, group: GroupId, excluded: SatelliteId) -> Option<SatelliteId> {
@@ -209,7 +192,7 @@ impl LinkProbes {
         while check_at < start + CHECK_LEAD {
             self.worker.timers.sleep_until(check_at).await;
             let now = self.worker.get_time().monotonic;
-            if !self.sender.calls.borrow().router.peers.is_silent(now, satellite, now - start) {
+            if !self.sender.borrow_health().is_silent(now, satellite, now - start) {
                 return true;
             }
             check_at = now + BURST_TIMEOUT;
@@ -223,7 +206,7 @@ impl LinkProbes {
         let round_trip = 2 * schedule.estimate_delay(address.satellite, satellite);
         self.send_message(satellite, &PeerMessage::LinkProbe(sent_at, size_bytes));
         let burst = Box::pin(async {
-            while self.answered_times.borrow().get(&satellite) < Some(&sent_at) {
+            while !self.sender.borrow_health().has_link_burst_since(satellite, sent_at) {
                 self.burst_received.listen().await;
             }
         });

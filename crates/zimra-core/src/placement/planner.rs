@@ -268,7 +268,7 @@ impl Placer {
         if preparation.replace(next) != Some(next) {
             let delay = if *leader == holder { plan.tenure_end - now.wall } else { Duration::ZERO };
             self.service.prepare_handoff(cell, successor, now.monotonic + delay);
-            let peers = &mut self.sender.calls.borrow_mut().router.peers;
+            let peers = &mut self.sender.borrow_health();
             if is_near && let Some(peers) = peers.list_peers_for(now.monotonic, successor) {
                 let to = self.worker.get_peer_address(successor);
                 self.worker.send_message(to, Priority::Bulk, &PeerMessage::ExpectedPeers(peers));

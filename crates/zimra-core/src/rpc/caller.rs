@@ -1,6 +1,6 @@
 //! [`CallSender`]: lets tasks make calls, and wait for their results.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use zimra_service::{CallOptions, WorkerCall};
 
 use crate::directory::{DirectoryCall, DirectoryEntry, DirectoryKey, DirectoryReply};
 use crate::groups::Groups;
+use crate::health_table::HealthTable;
 use crate::ingress::scheduler::Scheduler;
 use crate::rpc::calls::{Calls, Context, Destination, NewCall};
 use crate::rpc::handlers::Handlers;
@@ -32,6 +33,10 @@ pub(crate) struct CallSender {
 }
 
 impl CallSender {
+    pub(crate) fn borrow_health(&self) -> RefMut<'_, HealthTable> {
+        RefMut::map(self.calls.borrow_mut(), |calls| &mut calls.router.peers)
+    }
+
     pub(crate) fn new(
         worker: Rc<Worker>,
         groups: Rc<Groups>,

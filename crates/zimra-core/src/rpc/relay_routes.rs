@@ -11,6 +11,7 @@ use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use zimra_protocol::timing::FAILOVER_TIMEOUT;
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
 use zimra_replication::Outgoing;
 
@@ -18,7 +19,7 @@ use crate::rpc::wire::PeerMessage;
 use crate::worker::Worker;
 
 /// The least time between a worker's probes of one host.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = FAILOVER_TIMEOUT.checked_div(3).unwrap();
 /// The number of relays through which unanswered probes rotate.
 const RELAY_COUNT: usize = 4;
 

@@ -8,13 +8,14 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
+use zimra_protocol::timing::USUAL_FAILOVER_DURATION;
 use zimra_protocol::{MonotonicTime, Priority};
 
 use crate::rpc::wire::PeerMessage;
 use crate::worker::Worker;
 
 /// The least time between a worker's probes. It bounds the connections that they keep open.
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = USUAL_FAILOVER_DURATION.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) struct SlotProbes {

@@ -8,7 +8,6 @@ use zimra_protocol::prefetch::process_in_batches;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
-use crate::Event;
 use crate::disk::Completion;
 use crate::log::{Position, Term};
 use crate::message::{
@@ -19,16 +18,17 @@ use crate::peers::GRACE_FACTOR;
 use crate::record::validate_entries;
 use crate::replica::Replica;
 use crate::tombstones::Tombstone;
+use crate::{Event, Health};
 
 impl<M: StateMachine> Engine<M> {
     /// Processes a frame from the engine on `from`. Frames may be lost, duplicated, delayed or
-    /// reordered. An invalid frame has no effect.
+    /// reordered. An invalid frame has no effect. Returns the sender's health, if the frame has it.
     pub fn handle_message(
         &mut self,
         now: MonotonicTime,
         from: SatelliteId,
         frame: Bytes,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<Option<Health>, DecodeError> {
         self.set_time(now);
         let (incarnation, mut messages) = message::decode_frame(&frame)?;
         for message in &messages {
@@ -40,15 +40,16 @@ impl<M: StateMachine> Engine<M> {
         if let Some(peer) = self.context.peers.get_mut(from) {
             peer.last_frame_at = self.context.now;
         }
+        let mut report = None;
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
                 Message::Heartbeat { sent_at, grace_period_ms, health, notices } => {
-                    engine.context.peers.health_table.record_report(now, from, health);
+                    report = Some(health);
                     engine.handle_heartbeat(sender, sent_at, grace_period_ms, notices);
                 }
                 Message::DiskProbeRequest => engine.context.probe_idle_disk(true),
                 Message::HeartbeatResponse(response) => {
-                    engine.context.peers.health_table.record_report(now, from, response.health);
+                    report = Some(response.health);
                     engine.handle_heartbeat_response(from, response);
                 }
                 Message::ConfirmationRequest { id } => {
@@ -68,7 +69,7 @@ impl<M: StateMachine> Engine<M> {
                 }
             }
         });
-        Ok(())
+        Ok(report)
     }
 
     /// Reports that the batch with `batch_number`, and all earlier ones, are durable.

@@ -264,12 +264,6 @@ impl<M: StateMachine> Engine<M> {
         self.context.peers.local_health = health;
     }
 
-    /// Lists the health of each holder and follower that has not timed out at `now`, in no order.
-    pub fn list_peer_health(&mut self, now: MonotonicTime) -> Vec<(SatelliteId, Health)> {
-        let timeout = self.context.config.get_failure_timeout(Duration::MAX);
-        self.context.peers.health_table.list_reports(now - timeout)
-    }
-
     /// Makes an idle disk sync, so that its delay is measured.
     pub fn probe_disk(&mut self, now: MonotonicTime) {
         self.set_time(now);

@@ -1,15 +1,12 @@
 //! Liveness probes. As in `zimra-node`'s `liveness.rs`, the thread that answers them never waits.
 
-use std::time::Duration;
-
 use zimra_core::{Input, ProbeAnswer};
+use zimra_protocol::timing::HEARTBEAT_INTERVAL;
 use zimra_protocol::{SatelliteId, WorkerAddress};
 
 use super::host::ThreadKind;
 use super::queue::Event;
 use super::{Cluster, Condition};
-
-const LATE_TURN_DURATION: Duration = Duration::from_millis(100);
 
 impl Cluster {
     pub(super) fn send_probe(&mut self, from: WorkerAddress, to: SatelliteId) {
@@ -49,7 +46,7 @@ impl Cluster {
         let mut workers = satellite.process.iter().flat_map(|process| process.workers.values());
         workers.any(|worker| {
             (is_delayed || worker.thread.is_in_turn)
-                && self.queue.now - worker.turn_ended_at >= LATE_TURN_DURATION
+                && self.queue.now - worker.turn_ended_at >= HEARTBEAT_INTERVAL
         })
     }
 }

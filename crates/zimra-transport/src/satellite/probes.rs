@@ -16,6 +16,7 @@ use std::time::Duration;
 use ring::hmac;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use zimra_protocol::timing::PROBE_INTERVAL;
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, codec};
 
 use super::{Network, PeerFrame};
@@ -23,8 +24,6 @@ use crate::emulation::Direction;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::{read_clocks, read_monotonic_clock};
 
-/// The least time between two probes of one satellite.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const TAG_BYTES: usize = 32;
 const MAX_DATAGRAM_BYTES: usize = 128;
 

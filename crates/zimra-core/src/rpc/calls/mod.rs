@@ -12,7 +12,6 @@
 //! refusal is final only once every attempt has been refused. Until then the outcome is unknown.
 
 mod budget;
-mod peers;
 mod router;
 mod search;
 #[cfg(test)]

@@ -11,10 +11,11 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::KnownVoters;
+use zimra_protocol::timing::{FAILOVER_TIMEOUT, USUAL_FAILOVER_DURATION};
 use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp};
 
-use super::peers::Peers;
 use super::search::Search;
+use crate::health_table::HealthTable;
 use crate::rpc::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
@@ -22,9 +23,7 @@ const MAX_ENTRY_COUNT: usize = 128 * 1024;
 /// How long before a target's handoff the connection to its next owner is opened.
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
 /// A satellite that has sent no frame for this long may have failed and been replaced.
-const SILENCE_DURATION: Duration = Duration::from_millis(1500);
-/// The time in which the callers of a failed holder normally learn of its successor.
-const FAILOVER_DURATION: Duration = Duration::from_secs(1);
+const SILENCE_DURATION: Duration = FAILOVER_TIMEOUT;
 /// Indexes into [`Entry::candidates`]. After one pass the likely cause is a failover, so the call
 /// waits at the two voters that elect the next holder, for as long as an election takes.
 const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
@@ -32,7 +31,7 @@ const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
 pub(crate) struct Router {
     schedule: Arc<Schedule>,
     entries: FxHashMap<Target, Entry>,
-    pub(crate) peers: Peers,
+    pub(crate) peers: HealthTable,
     /// The next owners of targets in use, to which connections should be opened.
     pub(crate) expected_peers: Vec<SatelliteId>,
 }
@@ -101,7 +100,7 @@ impl Router {
         Self {
             schedule,
             entries: FxHashMap::default(),
-            peers: Peers::default(),
+            peers: HealthTable::default(),
             expected_peers: Vec::new(),
         }
     }
@@ -198,7 +197,7 @@ impl Router {
             (None, Target::Cell(_)) => {
                 guesses.count > GUESS_ORDER.len()
                     || (guesses.count > 2
-                        && now.monotonic >= guesses.started_at + FAILOVER_DURATION)
+                        && now.monotonic >= guesses.started_at + USUAL_FAILOVER_DURATION)
             }
         };
         if !is_due {

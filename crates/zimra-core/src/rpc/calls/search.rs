@@ -11,8 +11,8 @@ use zimra_orbit::{NEAR_CANDIDATE_COUNT, Schedule};
 use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 
-use super::peers::Peers;
 use super::{ATTEMPT_MARGIN, Context};
+use crate::health_table::HealthTable;
 use crate::rpc::wire::{PeerMessage, Target};
 
 /// The least time between two rounds of queries. It exceeds the longest round trip.
@@ -36,7 +36,7 @@ impl Search {
     pub(super) fn start_round(
         &mut self,
         schedule: &Schedule,
-        peers: &Peers,
+        peers: &HealthTable,
         now: Now,
         target: Target,
     ) -> Vec<SatelliteId> {

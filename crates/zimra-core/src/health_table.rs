@@ -1,14 +1,18 @@
-//! [`Peers`]: what the frames and replies of other satellites show about their health.
+//! [`HealthTable`]: all that a worker knows about other satellites, from their frames, replies,
+//! reports and link checks. It has at most one entry for each slot. Only the state of the heartbeat
+//! protocol, on which leases rely, is in the replication engine.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use zimra_protocol::timing::{FAILOVER_TIMEOUT, MAX_FAILURE_TIMEOUT};
 use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable};
+use zimra_replication::Health;
 
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
-const UNRESPONSIVE_DURATION: Duration = Duration::from_secs(3);
+const UNRESPONSIVE_DURATION: Duration = FAILOVER_TIMEOUT.saturating_mul(2);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 
@@ -21,15 +25,22 @@ struct Peer {
     accepted_at: Option<MonotonicTime>,
     /// When this peer may next be sent the list of recent peers.
     next_peer_list_at: MonotonicTime,
+    /// The last report of a holder or follower, and when it arrived.
+    health: Option<(Health, MonotonicTime)>,
+    next_link_check_at: MonotonicTime,
+    /// When the newest link probe that this peer has answered was sent.
+    answered_link_probe_at: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
-pub(crate) struct Peers {
+pub(crate) struct HealthTable {
     by_satellite: FxHashMap<SatelliteId, Peer>,
+    /// The few peers whose `health` may be current.
+    reporters: FxHashSet<SatelliteId>,
     pub(crate) slots: Arc<SlotTable>,
 }
 
-impl Peers {
+impl HealthTable {
     /// Returns false if `satellite` is retired, and for a while after a timeout unless it has replied since.
     pub(crate) fn is_responsive(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
         self.by_satellite.get(&satellite).is_none_or(|peer| peer.unresponsive_until <= now)
@@ -96,6 +107,48 @@ impl Peers {
         if peer.last_reply_at <= Some(sent_at) {
             peer.unresponsive_until = now + UNRESPONSIVE_DURATION;
         }
+    }
+
+    pub(crate) fn record_health(&mut self, now: MonotonicTime, from: SatelliteId, health: Health) {
+        self.by_satellite.entry(from).or_default().health = Some((health, now));
+        self.reporters.insert(from);
+    }
+
+    /// Lists the health of each holder and follower that has not timed out, in no order.
+    pub(crate) fn list_health(&mut self, now: MonotonicTime) -> Vec<(SatelliteId, Health)> {
+        let mut reports = Vec::new();
+        self.reporters.retain(|&satellite| {
+            let report = self.by_satellite[&satellite].health;
+            let report = report.filter(|(_, time)| now - *time <= MAX_FAILURE_TIMEOUT);
+            reports.extend(report.map(|(health, _)| (satellite, health)));
+            report.is_some()
+        });
+        reports
+    }
+
+    /// Returns whether a check of the link of `satellite` is due. If so, the next is due at `next_at`.
+    pub(crate) fn reserve_link_check(
+        &mut self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+        next_at: MonotonicTime,
+    ) -> bool {
+        let check_at = &mut self.by_satellite.entry(satellite).or_default().next_link_check_at;
+        let is_due = *check_at <= now;
+        if is_due {
+            *check_at = next_at;
+        }
+        is_due
+    }
+
+    pub(crate) fn record_link_burst(&mut self, from: SatelliteId, probed_at: MonotonicTime) {
+        let time = &mut self.by_satellite.entry(from).or_default().answered_link_probe_at;
+        *time = Some(probed_at).max(*time);
+    }
+
+    /// Returns whether `satellite` has answered a link probe that was sent at `time` or later.
+    pub(crate) fn has_link_burst_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
+        self.by_satellite.get(&satellite).is_some_and(|it| it.answered_link_probe_at >= Some(time))
     }
 
     /// Returns the recent peers, unless they were recently listed for `successor`.
