@@ -25,6 +25,9 @@ const WINDOW_LENGTH: usize = BURST_DURATION.div_duration_f32(SAMPLE_INTERVAL) as
 const SHORTAGE_FACTOR: f32 = MAX_NORMAL_FACTOR * MAX_NORMAL_FACTOR;
 /// How long a worker declines replicas after the last sample that calls for it.
 const RECOVERY_DURATION: Duration = BURST_DURATION.saturating_mul(2);
+/// A relapse within this time doubles that duration, up to this time. Otherwise an intermittent
+/// shortage would move the leases away and back in each of its periods.
+const MAX_RECOVERY_DURATION: Duration = RECOVERY_DURATION.saturating_mul(8);
 
 /// The report of one holder or follower.
 #[derive(Clone, Copy)]
@@ -41,6 +44,7 @@ struct Resource {
     /// The end of the first of the latest consecutive samples that show starvation.
     starved_since: Option<MonotonicTime>,
     declines_until: MonotonicTime,
+    recovery_duration: Duration,
 }
 
 impl Resource {
@@ -61,7 +65,12 @@ impl Resource {
             self.starved_since.is_some_and(is_lasting) && peer_factor < SHORTAGE_FACTOR
         };
         if is_needed && factor >= MAX_NORMAL_FACTOR * peer_factor {
-            self.declines_until = now + RECOVERY_DURATION;
+            if self.declines_until <= now {
+                let factor = if now - self.declines_until < MAX_RECOVERY_DURATION { 2 } else { 0 };
+                self.recovery_duration = (factor * self.recovery_duration)
+                    .clamp(RECOVERY_DURATION, MAX_RECOVERY_DURATION);
+            }
+            self.declines_until = now + self.recovery_duration;
         }
     }
 
@@ -242,6 +251,19 @@ mod tests {
         assert_eq!(list_cpu_refusals(&[light; 8], &[0]), []);
         let samples = [&[THROTTLED; 4][..], &[IDLE, light, IDLE]].concat();
         assert_eq!(list_cpu_refusals(&samples, &[0]), [3, 5]);
+    }
+
+    #[test]
+    fn intermittent_starvation_returns_the_leases_only_once_until_it_has_ended() {
+        let period = [[THROTTLED; 6].as_slice(), &[IDLE; 10]].concat();
+        let samples = [period.repeat(10), vec![IDLE; 100], period].concat();
+        let (mut impairment, peers) = (Impairment::default(), [create_peer(Health::default())]);
+        let mut states = Vec::from_iter(samples.into_iter().zip(0..).map(|(pressure, index)| {
+            let now = MonotonicTime(0) + SAMPLE_INTERVAL * index;
+            impairment.record_sample(now, pressure, &peers).is_some()
+        }));
+        states.dedup();
+        assert_eq!(states, [false, true, false, true, false, true, false]);
     }
 
     #[test]
