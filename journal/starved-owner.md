@@ -19,7 +19,7 @@ The worker itself decides, and then does what it does for a slow link. These opt
 - **Turn lateness as the signal.** A worker's own load causes it too, and a peer would be as slow with that load.
 - **Steal in the slowdown.** A light, throttled thread would measure 40 and shed all writes, although no thread gains what it yields.
 - **Each holder judges its peers.** Two holders can disagree, and pass a lease to and fro.
-- **Sync latency from the engine.** It includes the worker's own lateness. A signal for slow disks must come from the log's thread, and is not built.
+- **Sync latency from the engine.** It includes the worker's own lateness. The signal for slow disks comes from the log's thread.
 
 ## Results
 
@@ -45,11 +45,33 @@ Any change moves the failing seeds, so only the first three rows show an effect.
   in the successor's input. Now only the successor gets the resignation until the transfer has ended.
 - **An idle, throttled worker seemed recovered after 4 s,** and was staged again. The simulator had postponed its turns without counting the late wake-ups.
 
+## Second round
+
+Real processes on the `dev` profile, with 400 sessions in six cells of one owner, and a fault of 20 s. The figures are from 5 s into it, one run each on a
+machine that was also compiling. No run had an error or an election.
+
+| Fault | Transfers | Local send p99, ms | Result |
+|---|--:|--:|---|
+| The owner is stopped for 85% of the time | 12 | 62 | The cells leave and return |
+| The same, with the cluster on two cores | 12 | 64 | The same |
+| The owner's syncs take 400 ms | 12 | 63 | The same |
+| Its nearest follower is stopped for 85% | 0 | 88 | The follower gives up its votes |
+| Every satellite is stopped for 85% | 0 | 388 | Nothing moves |
+| The owner is stopped for 85% during 1.5 s of every 4 s | 66 | 317 | Each period moved the cells twice, too late to help |
+
+- **A relapse now doubles the time of a recovery.** INTERMITTENT
+- **42 workers of a saturated machine gave up their leases.** The likely cause is that a light peer is woken promptly, and reports room that it lacks. A peer on the same host,
+  with the same affinity and priority, now counts as waiting as long as the worker itself. Idle time from `/proc/stat` would cover other hosts too, but was
+  rejected unmeasured: a thousand threads would read it just when CPU time is short.
+- **A light follower has almost no timers,** so by reading it would not notice steal time. 50 ms of stolen time in a sample now start its regular wake-ups.
+- With a load average of 270 on the test machine, the throttled owner kept its cells, because no peer had room.
+
+## One table of peers
+
+The calls' table of peers, the engine's table of reports and the two maps of the link checks are now `HealthTable`. The engine keeps its heartbeat state and its
+grants, on which leases rely. `Failovers`, `UnreachableTargets` and `UnreachableCells` are keyed by cell, and the relay routes by host, so they did not fit and remain.
+
 ## Open
 
-- `cpu-throttle` seeds 7, 10, 11 and 12 have one or two late feed entries, and seed 5 two writes without an answer in 2 s. Neither is diagnosed.
-- **Workers of a saturated machine can still move.** In one run of `starved_machine`, 42 of 6,336 workers gave up their leases: 6 while the cluster started, and 36 later.
-  The log does not tell a slow link from starvation. A guess: light peers are woken promptly, and so report room that they lack. A host's run-queue pressure would be a better report.
-- Both runs of `starved_machine` ended when a generator failed, at 876,273 and 883,604 errors. So did one run of 832effc, without these changes, at 907,830.
-- After a rebase on 5e0fe93, seed 1 has both kinds of violation too, so `starved_owner_keeps_the_time_limits` is an expected failure.
-- The health table has replaced no other tracker of peers yet.
+- A few writes in the first second of a throttle can take just over 2 s: SEEDS
+- A saturated host can still move leases to light satellites of another saturated host.
