@@ -92,6 +92,8 @@ export async function startBrowser(test, hasBackForwardCache = true) {
     process.env.CHROMIUM_BINARY ?? (await runProgram("which", ["chromium"])).stdout.trim();
   const browser = await chromium.launch({
     executablePath,
+    // The microphone is a generated tone.
+    args: ["--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
     // Users have this cache, and Playwright turns it off by default.
     ignoreDefaultArgs: hasBackForwardCache && ["--disable-back-forward-cache"],
   });

@@ -222,7 +222,9 @@ fn create_upload(state: &mut CellState, command: CreateUpload) -> Result<AppendO
         let detail = format!(
             "an account uploads at most {quota_bytes} bytes a day, and this one has used {used_bytes}"
         );
-        return Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(end - now));
+        return Err(Error::new(ErrorCode::RateLimited, detail)
+            .with_field("byte_count")
+            .with_retry_after(end - now));
     }
     let outcome = state.streams.append_record(append, Ok(()), state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {

@@ -1,4 +1,4 @@
-//! The web client, whose files are embedded in the binary as they are in `web/`.
+//! The web client, whose files are embedded in the binary from `web/`.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::LazyLock;
@@ -31,6 +31,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/dom.js",
     "/errors.js",
     "/event-stream.js",
+    "/files.js",
     "/inbox.js",
     "/main.js",
     "/names.js",
@@ -42,6 +43,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/sign-out.js",
     "/skipped-messages.js",
     "/storage.js",
+    "/views/attachments.js",
     "/views/chat.js",
     "/views/chats.js",
     "/views/components.js",
@@ -55,6 +57,27 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/thread.js",
 ];
 
+/// [`FILES`], whose scripts have lost their comments. Those are a fifth of the first load.
+static SERVED_FILES: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
+    let convert_file = |&(path, content): &(&'static str, &str)| {
+        (path, if path.ends_with(".js") { remove_comment_lines(content) } else { content.into() })
+    };
+    FILES.iter().map(convert_file).collect()
+});
+
+/// Empties the lines that have only a comment. The other lines keep their numbers.
+fn remove_comment_lines(script: &str) -> String {
+    let is_comment = |line: &str| {
+        let is_block_line = ["/**", "* ", "*/"].iter().any(|start| line.starts_with(start));
+        let has_no_code = line.split_once("*/").is_none_or(|(_, remainder)| remainder.is_empty());
+        line.starts_with("//") || line == "*" || (is_block_line && has_no_code)
+    };
+    script
+        .lines()
+        .flat_map(|line| [if is_comment(line.trim()) { "" } else { line }, "\n"])
+        .collect()
+}
+
 /// The service worker, after the declaration of the files that it caches.
 static SERVICE_WORKER: LazyLock<String> = LazyLock::new(|| {
     let paths = Vec::from_iter(FILES.iter().map(|(path, _)| convert_to_route(path)));
@@ -63,7 +86,8 @@ static SERVICE_WORKER: LazyLock<String> = LazyLock::new(|| {
 });
 
 pub(crate) fn build_router() -> Router {
-    build_file_router("", FILES)
+    let files = Vec::from_iter(SERVED_FILES.iter().map(|(path, content)| (*path, &content[..])));
+    build_file_router("", &files)
         .merge(build_file_router("", &[("/service-worker.js", SERVICE_WORKER.as_str())]))
 }
 
@@ -115,8 +139,14 @@ fn serve_file(file_name: &str, content: &'static str) -> MethodRouter {
 #[cfg(test)]
 mod tests {
     #[test]
+    fn only_lines_without_code_are_emptied() {
+        let script = "// a\n/**\n * b\n */\n/** c */ (d);\n\t/** e */\nf(); // g\n";
+        assert_eq!(super::remove_comment_lines(script), "\n\n\n\n/** c */ (d);\n\nf(); // g\n");
+    }
+
+    #[test]
     fn web_client_is_under_100_kb() {
-        let file_bytes: usize = super::FILES.iter().map(|(_, content)| content.len()).sum();
+        let file_bytes: usize = super::SERVED_FILES.iter().map(|(_, content)| content.len()).sum();
         let size_bytes = file_bytes + super::SERVICE_WORKER.len();
         assert!(size_bytes < 100_000, "the web client is {size_bytes} bytes");
     }

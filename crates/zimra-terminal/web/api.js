@@ -31,7 +31,9 @@ export class ApiError extends Error {
 		this.isSuspension = problem.code === "suspended" && !problem.field;
 		// A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
 		const awaitsReinstatement = this.isSuspension && method !== "POST";
-		this.isRetryable = problem.status === 429 || problem.status >= 500 || awaitsReinstatement;
+		// The quota of files lasts for hours.
+		const isRateLimited = problem.status === 429 && problem.field !== "byte_count";
+		this.isRetryable = isRateLimited || problem.status >= 500 || awaitsReinstatement;
 		this.retryAfterMs = problem.retry_after_ms ?? 0;
 	}
 }
@@ -46,7 +48,9 @@ export async function callApi(method, path, body, options = {}) {
 	let json = "";
 	const headers = new Headers();
 	if (token) headers.set("Authorization", `Bearer ${token}`);
-	if (body) headers.set("Content-Type", "application/json");
+	const content = body instanceof Blob ? body : JSON.stringify(body);
+	if (typeof content === "string") headers.set("Content-Type", "application/json");
+	if (options.range) headers.set("Range", options.range);
 	if (method !== "GET") headers.set("Idempotency-Key", key ?? generateKey());
 	const controller = new AbortController();
 	const {signal} = controller;
@@ -55,15 +59,16 @@ export async function callApi(method, path, body, options = {}) {
 	options.signal?.addEventListener("abort", abortRequest, {signal});
 	let idleTimer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
 	try {
-		const request = {method, headers, keepalive, signal, body: JSON.stringify(body)};
+		const request = {method, headers, keepalive, signal, body: content};
 		const response = await fetch(`/v1${path}`, request);
 		if (!response.ok) throw new ApiError(await response.json(), method);
 		connectivityChanged.emit("online");
-		const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-		for (let text; (text = (await reader?.read())?.value);) {
+		const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+		for (let bytes; (bytes = (await reader?.read())?.value);) {
 			clearTimeout(idleTimer);
 			idleTimer = setTimeout(abortRequest, IDLE_TIMEOUT_MS);
-			handleText(text);
+			if (options.handleBytes) options.handleBytes(bytes);
+			else handleText(decoder.decode(bytes, {stream: true}));
 		}
 		signal.throwIfAborted();
 		return json && JSON.parse(json);

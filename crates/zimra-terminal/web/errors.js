@@ -19,6 +19,7 @@ const TEXTS_BY_CODE = {
 /** @type {Record<string, string>} Each key is a code and a field. */
 const TEXTS_BY_FIELD = {
 	"not_found handle": "Nobody has that handle.",
+	"rate_limited byte_count": "You have reached the daily limit for files.",
 	"forbidden role": "A group needs an admin. Make another member an admin first.",
 	"invalid_credentials password": "The password is wrong.",
 	"invalid_credentials current_password": "The current password is wrong.",
@@ -32,6 +33,8 @@ const RULES_BY_FIELD = {
 	title: "A title must be one short line of visible text.",
 	bio: "The bio is too long.",
 	text: "The text is too long.",
+	byte_count: "A file must have between 1 byte and 1 MB.",
+	content_type: "Choose a photo.",
 	member_ids: "Name at least one other person, and at most 1,023.",
 };
 

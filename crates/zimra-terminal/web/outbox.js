@@ -6,6 +6,7 @@
 
 import {ApiError, callApi, generateKey, retryCall} from "./api.js";
 import {Emitter, showToast} from "./dom.js";
+import {removeStoredFile, uploadStoredFiles} from "./files.js";
 import {enqueueSend} from "./request-queue.js";
 import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
 import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
@@ -51,17 +52,22 @@ export function enqueueWrite(write) {
  * Keeps the key at first, because an attempt before the refusal may have been stored.
  * @param {OutboxEntry} entry
  */
-export function retryEntry({key, path, body}) {
-	enqueueWrite({key, path, body, nextKey: generateKey()});
+export function retryEntry({key, path, body, files}) {
+	enqueueWrite({key, path, body, files, nextKey: generateKey()});
 }
 
 /** @param {string} key */
 export function removeEntry(key) {
+	const files = entries.get(key)?.files ?? [];
 	entries.delete(key);
+	// An entry that has got a new key keeps its files.
+	const usedKeys = entries.values().flatMap(entry => entry.files?.map(file => file.key));
+	files.filter(file => !usedKeys.includes(file.key)).forEach(removeStoredFile);
 	outboxChanged.emit();
 }
 
 export function clearOutbox() {
+	entries.values().forEach(entry => entry.files?.forEach(removeStoredFile));
 	entries.clear();
 	owners.delete(ownerId);
 }
@@ -134,11 +140,12 @@ function updateEntry(entry) {
 }
 
 /**
- * A target is a conversation, a thread or the user's posts. Each can be in another cell.
+ * A target is a conversation, a thread or the user's posts. Each can be in another cell. Its
+ * entries with files are a target of their own, so no text waits for an upload.
  * @param {Write} write
  */
-function getTarget({path, body}) {
-	return body.reply_to ? `${path}/${body.reply_to}` : path;
+function getTarget({path, body, files}) {
+	return `${path}/${body.reply_to}/${!!files?.length}`;
 }
 
 /** @param {OutboxEntry} entry A post has none. */
@@ -183,7 +190,12 @@ async function sendNextEntry(target) {
 		updateEntry({...entry, readSequences});
 	}
 	try {
-		const result = await callApi("POST", path, body, {key});
+		const purpose = conversationId ? "message" : "post";
+		const attachments = entry.files?.length
+			? await uploadStoredFiles(entry.files, purpose)
+			: undefined;
+		if (!entries.get(key)) return;
+		const result = await callApi("POST", path, {...body, attachments}, {key});
 		if (!entries.get(key)) return;
 		removeEntry(key);
 		if (conversationId) recordSkippedMessages(result, readSequences);

@@ -21,7 +21,9 @@ async function cacheFiles() {
 }
 
 async function takeOverPages() {
-	const oldVersions = (await caches.keys()).filter(version => version !== FILES.version);
+	// The other cache has the files of the outbox.
+	const keptNames = [FILES.version, "zimra.files"];
+	const oldVersions = (await caches.keys()).filter(version => !keptNames.includes(version));
 	await Promise.all(oldVersions.map(version => caches.delete(version)));
 	await worker.clients.claim();
 }

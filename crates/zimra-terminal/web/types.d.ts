@@ -41,6 +41,7 @@ interface Profile extends Account {
 	post_count: number;
 	following: boolean;
 	blocked: boolean;
+	avatar?: Media;
 }
 
 interface Post {
@@ -48,8 +49,41 @@ interface Post {
 	author: Account;
 	text: string;
 	reply_to: string | null;
+	attachments?: Attachment[];
 	created_at: string;
 }
+
+interface Media {
+	media_id: string;
+	content_type: string;
+	byte_count: number;
+}
+
+type FileDetails = {width?: number; height?: number; duration_ms?: number; description?: string};
+
+type Attachment = Media & FileDetails;
+
+interface Upload {
+	upload_id: string;
+	missing_ranges: {offset: number; byte_count: number}[];
+	media: Media | null;
+}
+
+type Capabilities = {content_types: string[]};
+
+/** `key` is the idempotency key of the upload. */
+type PreparedFile = {key: string; blob: Blob; details: FileDetails};
+
+/** A file of the outbox, whose bytes are in the browser's cache. */
+type StoredFile = {key: string; type: string; details: FileDetails};
+
+type PrepareFile = (source: Blob, maxEdgePx?: number) => Promise<PreparedFile>;
+
+type RenderFileButton = (
+	label: string,
+	accept: string,
+	handleFile: (file: File) => unknown,
+) => HTMLElement;
 
 interface Member extends Account {
 	role: "member" | "admin";
@@ -75,6 +109,7 @@ interface Message {
 	text: string | null;
 	created_at: string;
 	idempotency_key?: string;
+	attachments?: Attachment[];
 	account_id?: string;
 	role?: string;
 	title?: string;
@@ -87,6 +122,7 @@ interface OutboxEntry {
 	position?: number;
 	path: string;
 	body: {text: string; reply_to?: string};
+	files?: StoredFile[];
 	/** For a message, the read positions that were known before each attempt. */
 	readSequences?: number[];
 	/** The key that replaces `key` if the user's retry proves that `key` stored nothing. */
@@ -124,6 +160,10 @@ interface Skip {
 interface RequestOptions {
 	/** Receives the response as it arrives. The call then has no result. */
 	handleText?: (text: string) => void;
+	/** Like `handleText`. */
+	handleBytes?: (bytes: Uint8Array<ArrayBuffer>) => void;
+	/** The `Range` header. */
+	range?: string;
 	key?: string;
 	/** Replaces the session's token. */
 	token?: string;
@@ -168,7 +208,7 @@ type RenderForm = (
 type RenderComposer = (
 	placeholder: string,
 	buttonLabel: string,
-	handleText: (text: string) => void,
+	handleText: (text: string, files?: StoredFile[]) => void,
 ) => HTMLFormElement;
 
 type RenderPendingEntries = (

@@ -20,6 +20,7 @@ import {
 } from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {clearSkippedMessages} from "../skipped-messages.js";
+import {renderAttachments} from "./attachments.js";
 import {describeMessage, getTitle} from "./chats.js";
 import {
 	renderButton,
@@ -38,11 +39,11 @@ const MARK_READ_INTERVAL_MS = 1000;
 export function renderChat(signal, conversationId) {
 	const transcript = new Transcript(conversationId, signal);
 	const title = createElement("bdi");
-	const composer = renderComposer("Message", "Send", text => {
+	const composer = renderComposer("Message", "Send", (text, files) => {
 		const readSequence = conversations.get(conversationId)?.read_sequence;
 		const readSequences =
 			readSequence === undefined ? [] : [readSequence, transcript.getLastSequence()];
-		enqueueWrite({path: transcript.path, body: {text}, readSequences});
+		enqueueWrite({path: transcript.path, body: {text}, files, readSequences});
 		transcript.element.scrollTop = 0;
 	});
 	const updateConversation = () => {
@@ -171,7 +172,7 @@ class Transcript {
 function renderMessage(message) {
 	const {conversation_id, sender_id, sequence} = message;
 	const id = `message-${sequence}`;
-	const text = renderText(describeMessage(message));
+	const text = renderText(message.text ?? describeMessage(message));
 	if (message.kind !== "text") return createElement("div", {id, className: "notice"}, text);
 	const isOwn = isOwnAccount(sender_id);
 	const deleteMessage = () =>
@@ -181,6 +182,7 @@ function renderMessage(message) {
 		"div",
 		{id, className: isOwn ? "bubble own" : "bubble"},
 		needsName && createElement("bdi", "name", getMemberName(conversation_id, sender_id)),
+		...renderAttachments(message.attachments),
 		text,
 		createElement(
 			"footer",

@@ -6,6 +6,7 @@ import {getDisplayName, getMemberName, nameLoaded} from "../names.js";
 import {getConversationId, listRefusedMessages, outboxChanged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {countUnreadMessages} from "../skipped-messages.js";
+import {describeFile} from "./attachments.js";
 import {
 	renderAvatar,
 	renderButton,
@@ -53,8 +54,9 @@ export function getTitle(conversation) {
 }
 
 /** @param {Message} message */
-export function describeMessage({conversation_id, kind, text, sender_id, account_id, role, title}) {
-	if (kind === "text") return text ?? "";
+export function describeMessage(message) {
+	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
+	if (kind === "text") return text || describeFile(attachments?.[0].content_type ?? "");
 	if (kind === "deleted") return "Message deleted";
 	const sender = isolateText(getMemberName(conversation_id, sender_id));
 	if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;

@@ -2,9 +2,11 @@
 
 import {callApi, loadResource} from "../api.js";
 import {createElement, getScreenUrl} from "../dom.js";
+import {storeFile} from "../files.js";
 import {getDisplayName} from "../names.js";
 import {removeEntry, retryEntry} from "../outbox.js";
 import {DRAFT_PREFIX} from "../session.js";
+import {FilePicker, renderStoredFile} from "./attachments.js";
 
 const MAX_TEXT_BYTES = 16 * 1024;
 
@@ -86,7 +88,8 @@ export function renderTime(dateTime) {
 
 /** @type {RenderEntry} */
 export function renderEntry(entry, tag, className = "pending") {
-	return createElement(tag, className, renderText(entry.body.text), renderStatus(entry));
+	const files = entry.files?.map(renderStoredFile) ?? [];
+	return createElement(tag, className, ...files, renderText(entry.body.text), renderStatus(entry));
 }
 
 /** @param {OutboxEntry} entry */
@@ -151,7 +154,7 @@ export function renderSubmitButton(label) {
 }
 
 /**
- * Returns a text box with a button. Enter submits, and Shift+Enter starts a new line. The tab
+ * Returns a text box with its buttons. Enter submits, and Shift+Enter starts a new line. The tab
  * keeps the screen's draft.
  * @type {RenderComposer}
  */
@@ -171,16 +174,19 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
 		event.preventDefault();
 		button.click();
 	};
-	const submitText = () => {
+	const picker = new FilePicker();
+	const submitText = async () => {
 		if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
 			throw new RangeError("The text is too long. Send it in several parts.");
 		}
-		if (input.value.trim()) handleText(input.value);
+		const files = picker.files.length ? await Promise.all(picker.files.map(storeFile)) : undefined;
+		if (input.value.trim() || files) handleText(input.value, files);
+		picker.clearFiles();
 		input.value = "";
 		sessionStorage.removeItem(draftKey);
 		input.focus();
 	};
-	return renderForm("composer", submitText, input, button);
+	return renderForm("composer", submitText, picker.list, picker.buttons, input, button);
 }
 
 /**

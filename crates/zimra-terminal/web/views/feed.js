@@ -17,8 +17,8 @@ const FEED_ENTRY_COUNT = 200;
 
 /** @type {View} */
 export function renderFeed(signal) {
-	const composer = renderComposer("What is happening?", "Post", text =>
-		enqueueWrite({path: POSTS_PATH, body: {text}}),
+	const composer = renderComposer("What is happening?", "Post", (text, files) =>
+		enqueueWrite({path: POSTS_PATH, body: {text}, files}),
 	);
 	const list = renderList("No posts yet. Write one, or find people to follow.");
 	/** @type {Post[]} */

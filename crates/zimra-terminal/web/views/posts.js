@@ -4,6 +4,7 @@ import {MAX_PAGE_ITEMS, callApi, getResource, ignoreNotFound, loadResource} from
 import {Emitter, createElement} from "../dom.js";
 import {entryAcknowledged, listEntries, outboxChanged} from "../outbox.js";
 import {isOwnAccount, sessionSignal} from "../session.js";
+import {renderAttachments} from "./attachments.js";
 import {
 	renderAccountRow,
 	renderConfirmedButton,
@@ -89,6 +90,7 @@ export function renderPost(post) {
 		{id: `post-${post.post_id}`, hidden: deletedIds.has(post.post_id)},
 		renderAccountRow(post.author, renderTime(post.created_at)),
 		renderText(post.text),
+		...renderAttachments(post.attachments),
 		footer,
 	);
 }

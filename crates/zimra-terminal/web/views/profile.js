@@ -1,10 +1,12 @@
 // An account's profile and posts.
 
-import {callApi, getResource, ignoreNotFound, serializeCall} from "../api.js";
+import {callApi, getResource, ignoreNotFound, retryCall, serializeCall} from "../api.js";
 import {createElement} from "../dom.js";
+import {loadFile, prepareFile, uploadFile} from "../files.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {signOut} from "../sign-out.js";
+import {renderFileButton} from "./attachments.js";
 import {
 	appendPage,
 	renderAccountRow,
@@ -20,6 +22,8 @@ import {
 import {loadPost, postDeleted, renderPost, updateAuthor} from "./posts.js";
 import {openConversation} from "./group.js";
 
+const AVATAR_EDGE_PX = 256;
+
 /** @type {View} */
 export function renderProfile(signal, accountId) {
 	const isOwn = accountId === "me" || isOwnAccount(accountId);
@@ -31,7 +35,7 @@ export function renderProfile(signal, accountId) {
 		profile = await getResource(`/accounts/${accountId}`, signal).catch(ignoreNotFound);
 		if (!profile) return;
 		summary.replaceChildren(
-			renderAccountRow(profile),
+			renderProfileRow(profile),
 			renderText(profile.bio),
 			renderCounts(profile),
 		);
@@ -66,6 +70,15 @@ export function renderProfile(signal, accountId) {
 }
 
 /** @param {Profile} profile */
+function renderProfileRow(profile) {
+	const row = renderAccountRow(profile);
+	/** @param {string} src */
+	const showAvatar = src => row.children[0].replaceChildren(createElement("img", {src, alt: ""}));
+	if (profile.avatar) loadFile(profile.avatar).then(showAvatar, ignoreNotFound);
+	return row;
+}
+
+/** @param {Profile} profile */
 function renderCounts(profile) {
 	const counts = {
 		Posts: profile.post_count,
@@ -97,6 +110,11 @@ function renderEditor(profile, changeProfile) {
 	const bioInput = createElement("textarea", {name: "bio", value: profile.bio, dir: "auto"});
 	/** @type {Record<string, string>} The input has normalized the bio's line breaks. */
 	const initialFields = {display_name: profile.display_name, bio: bioInput.value};
+	const path = "/accounts/me/avatar";
+	const photoButton = renderFileButton("Change photo", "image/*", async source => {
+		const file = await prepareFile(source, AVATAR_EDGE_PX);
+		await changeProfile("PUT", path, {media_id: await retryCall(() => uploadFile(file, "avatar"))});
+	});
 	return renderForm(
 		"stack",
 		fields => {
@@ -112,6 +130,8 @@ function renderEditor(profile, changeProfile) {
 			"div",
 			"actions",
 			renderSubmitButton("Save"),
+			photoButton,
+			profile.avatar && renderButton("Remove photo", "link", () => changeProfile("DELETE", path)),
 			createElement("a", {className: "link", href: "#/settings"}, "Settings"),
 		),
 	);

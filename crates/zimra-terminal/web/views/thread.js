@@ -27,8 +27,8 @@ export function renderThread(signal, postId) {
 	const newReplies = createElement("div", "new-replies");
 	const heading = createElement("h2", {}, "Replies");
 	const section = createElement("section", {hidden: true}, heading, replies, newReplies);
-	const composer = renderComposer("Write a reply", "Reply", text =>
-		enqueueWrite({path: POSTS_PATH, body: {text, reply_to: postId}}),
+	const composer = renderComposer("Write a reply", "Reply", (text, files) =>
+		enqueueWrite({path: POSTS_PATH, body: {text, reply_to: postId}, files}),
 	);
 	const postIds = [postId];
 	let minCount = 0;

@@ -1,0 +1,127 @@
+// Photos, voice messages and avatars in the web client.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { clickAndAnswer, clickButton, readMessages, submitText } from "./actions.js";
+import { NO_SERVICE_WORKER, startFixture } from "./fixture.js";
+import { saveScreenshot, waitUntil } from "./harness.js";
+
+const PHOTO_PATH = join(import.meta.dirname, "../../docs/images/web-client.png");
+
+function chooseFile(page, file) {
+  return page.locator("input[type=file]").setInputFiles(file);
+}
+
+function waitForImage(image) {
+  return waitUntil("the image is decoded", () => image.evaluate((it) => it.naturalWidth > 0));
+}
+
+test("files", async (suite) => {
+  const { cluster, violations, signUp, openScreen } = await startFixture(suite, NO_SERVICE_WORKER);
+  const openChat = async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const id = await amara.createConversation([rafi]);
+    const pages = [amara, rafi].map((user) => openScreen(context, user, `chat/${id}`));
+    return [...(await Promise.all(pages)), amara, id];
+  };
+
+  await suite.test(
+    "a photo and a recording are sent, shown, played and deleted",
+    async (context) => {
+      const [sender, reader, amara, id] = await openChat(context);
+      await chooseFile(sender, PHOTO_PATH);
+      await clickButton(sender, "Record");
+      await sender.getByRole("button", { name: "Stop" }).waitFor();
+      await sender.waitForTimeout(1200);
+      await clickButton(sender, "Stop");
+      await sender.getByRole("button", { name: "Remove voice message" }).waitFor();
+      await clickButton(sender, "Send");
+      await waitForImage(reader.getByRole("img", { name: "Photo" }));
+      await reader.getByRole("button", { name: /^Play: Voice message, \d+ s$/ }).click();
+      await waitUntil("it plays", () =>
+        reader.locator("audio").evaluate((it) => it.currentTime > 0),
+      );
+      await saveScreenshot(reader, "attachments");
+      const [{ attachments }] = (await amara.callApi("GET", `/conversations/${id}/messages`)).items;
+      assert.deepEqual(
+        attachments.map((it) => it.content_type),
+        ["image/jpeg", "audio/webm"],
+      );
+      await clickAndAnswer(sender, sender.getByRole("log"), "Delete", "accept");
+      await reader.getByRole("img").waitFor({ state: "detached" });
+      assert.equal(
+        (await amara.sendRequest("GET", `/media/${attachments[0].media_id}`)).status,
+        404,
+      );
+    },
+  );
+
+  await suite.test(
+    "an upload resumes after a reload and a crash, and delays no text",
+    async (context) => {
+      const [sender, reader] = await openChat(context);
+      const [buffer, offsets] = [randomBytes(300_000), []];
+      let isBlocked = true;
+      await sender.route("**/content?*", (route) => {
+        const offset = Number(new URL(route.request().url()).searchParams.get("offset"));
+        if (!isBlocked) offsets.push(offset);
+        return isBlocked && offset > 50_000 ? route.abort() : route.continue();
+      });
+      await chooseFile(sender, { name: "page.html", mimeType: "text/html", buffer });
+      await sender.getByRole("button", { name: "Remove file" }).waitFor();
+      const failure = sender.waitForEvent("requestfailed", (it) => it.url().includes("/content?"));
+      await submitText(sender, "with a file");
+      await failure;
+      await submitText(sender, "only text");
+      assert.deepEqual(await readMessages(reader, 1), ["only text"]);
+      await sender.reload();
+      const { owner } = JSON.parse(await cluster.runCommand("status --json --at 6.5244,3.3792"));
+      process.kill(owner.pid, "SIGKILL");
+      isBlocked = false;
+      const download = reader.waitForEvent("download");
+      await reader.getByRole("button", { name: "Save: page.html, 300 KB" }).click();
+      assert.ok(buffer.equals(await readFile(await (await download).path())));
+      assert.ok(Math.min(...offsets) > 20_000, `it sent the parts at ${offsets} again`);
+      const countStoredFiles = async () =>
+        (await (await globalThis.caches.open("zimra.files")).keys()).length;
+      await waitUntil(
+        "no copy is left",
+        async () => (await sender.evaluate(countStoredFiles)) === 0,
+      );
+    },
+  );
+
+  await suite.test(
+    "a post and a profile show photos, and a large file is refused",
+    async (context) => {
+      const amara = await signUp("amara");
+      const page = await openScreen(context, amara, "feed");
+      await chooseFile(page, {
+        name: "a.ogg",
+        mimeType: "audio/ogg",
+        buffer: randomBytes(1_100_000),
+      });
+      await page.getByText("A file must have between 1 byte and 1 MB.").waitFor();
+      await chooseFile(page, PHOTO_PATH);
+      await page.getByRole("button", { name: "Remove photo" }).waitFor();
+      await submitText(page, "a photo");
+      await waitForImage(page.getByRole("article").getByRole("img"));
+      await saveScreenshot(page, "photo-post");
+      await page.goto(`${cluster.url}/#/profile/me`);
+      await page.getByRole("button", { name: "Change photo" }).waitFor();
+      await chooseFile(page, PHOTO_PATH);
+      const visitor = await signUp("rafi");
+      await waitForImage(page.locator(".profile .avatar img"));
+      const visitorPage = await openScreen(context, visitor, `profile/${amara.id}`);
+      await waitForImage(visitorPage.locator(".profile .avatar img"));
+      await clickButton(page, "Remove photo");
+      await page.locator(".profile .avatar img").waitFor({ state: "detached" });
+    },
+  );
+
+  assert.deepEqual(violations, []);
+});
