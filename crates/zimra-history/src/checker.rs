@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
 
-use crate::checks::{self, AccountHistory, Leases, Relations, Streams, Timing};
+use crate::checks::{self, AccountHistory, Files, Leases, Relations, Streams, Timing};
 use crate::{Call, Findings, Operation, PartialFindings, Partition, Record, Reply, ViolationKind};
 
 /// A history with fewer accounts, such as a simulation's, is checked on the calling thread.
@@ -70,6 +70,7 @@ pub struct Checker {
     streams: Streams,
     relations: Relations,
     leases: Leases,
+    files: Files,
     findings: Findings,
 }
 
@@ -105,6 +106,7 @@ impl Checker {
     pub fn merge(&mut self, other: Self) {
         self.streams.merge(other.streams);
         self.relations.merge(other.relations);
+        self.files.merge(other.files);
         self.findings.merge(other.findings);
         self.leases.merge(other.leases, &mut self.findings.violations);
         for (account, records) in other.accounts {
@@ -123,14 +125,23 @@ impl Checker {
 
     /// Runs the checks that need no other partition.
     pub fn finish_partition(self) -> PartialFindings {
-        let Self { options, partition, accounts, mut streams, relations, mut leases, mut findings } =
-            self;
+        let Self {
+            options,
+            partition,
+            accounts,
+            mut streams,
+            relations,
+            mut leases,
+            files,
+            mut findings,
+        } = self;
         let timing = Timing(options);
         streams.index_writes(partition, &mut leases, &mut findings);
         for history in check_concurrently(accounts, &streams, &relations, timing, &mut findings) {
             checks::check_account(&history, &mut streams, &relations, &mut findings);
         }
         streams.check_order(timing, &mut findings.violations);
+        files.check_reads(partition, timing, &mut findings.violations);
         streams.count_imports(partition, &mut findings.statistics);
         let unacknowledged_entries = streams.list_unacknowledged_entries();
         PartialFindings { findings, leases, unacknowledged_entries }
@@ -139,6 +150,7 @@ impl Checker {
     fn add_operation(&mut self, operation: &Operation) {
         self.streams.add_operation(operation, &mut self.findings.violations);
         self.relations.add_operation(operation);
+        self.files.add_operation(operation);
         if !self.partition.contains(operation.account) {
             return;
         }

@@ -92,7 +92,11 @@ impl Display for Reply {
             Self::ReadEvent { sequence, .. } => write!(formatter, "read #{sequence}"),
             Self::DeleteEvent { sequence, .. } => write!(formatter, "deleted #{sequence}"),
             Self::Failed(code) => formatter.write_str(code.as_str()),
-            Self::Done | Self::Unanswered | Self::Malformed => write!(formatter, "{self:?}"),
+            Self::Done
+            | Self::Unanswered
+            | Self::Malformed
+            | Self::File(_)
+            | Self::FileContent(_) => write!(formatter, "{self:?}"),
         }
     }
 }

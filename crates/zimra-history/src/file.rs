@@ -8,7 +8,7 @@ use zimra_protocol::codec::{self, DecodeError};
 use crate::Record;
 
 const MAGIC: [u8; 8] = *b"ZIMRAHST";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MAX_RECORD_BYTES: usize = 256 * 1024 * 1024;
 
 /// Why a history cannot be read or written.

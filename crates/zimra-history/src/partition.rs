@@ -65,6 +65,7 @@ impl Partitioning {
             Record::Operation(operation) => match operation.call {
                 Call::SetRelation { relation: Relation::Block, target, .. } => Some(target),
                 Call::ChangeMember { member, .. } => Some(member),
+                Call::ReadFile { owner, .. } => Some(owner),
                 _ => None,
             },
             _ => None,

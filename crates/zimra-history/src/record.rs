@@ -67,7 +67,7 @@ impl Digest {
     }
 }
 
-/// A 64-bit hash of an idempotency key or a cursor.
+/// A 64-bit hash of an idempotency key, a cursor, or the id or hash of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 8]);
 
@@ -102,8 +102,14 @@ pub enum FeedPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Call {
-    /// Sends a message or publishes a post.
-    Append { stream: StreamKey, key: Fingerprint, digest: Digest, is_reply: bool },
+    /// Sends a message or publishes a post. `attachment` is its first file.
+    Append {
+        stream: StreamKey,
+        key: Fingerprint,
+        digest: Digest,
+        is_reply: bool,
+        attachment: Option<Fingerprint>,
+    },
     /// Deletes a message or post.
     Delete { stream: StreamKey, sequence: u64 },
     /// Raises the account's read position.
@@ -140,6 +146,12 @@ pub enum Call {
     StartSettledReads,
     /// Opens the device's event stream again, from its last cursor, after it was offline or failed.
     ResumeStream,
+    /// Starts the upload of a file with this SHA-256 hash.
+    DeclareFile { content: Fingerprint },
+    /// Reads a file of a message or post, or a part of it.
+    ReadFile { owner: AccountKey, file: Fingerprint },
+    /// Deletes a file of the account.
+    DeleteFile(Fingerprint),
 }
 
 impl Call {
@@ -153,6 +165,8 @@ impl Call {
                 | Self::SetRelation { .. }
                 | Self::ChangeMember { .. }
                 | Self::OtherWrite
+                | Self::DeclareFile { .. }
+                | Self::DeleteFile(_)
         )
     }
 }
@@ -190,6 +204,10 @@ pub enum Reply {
     Unanswered,
     /// A response of the wrong type, or with an id that the cluster did not issue.
     Malformed,
+    /// The file of an upload.
+    File(Fingerprint),
+    /// Bytes of a file, with their SHA-256 hash if they are all.
+    FileContent(Option<Fingerprint>),
 }
 
 impl Reply {

@@ -1,10 +1,11 @@
 //! Reduces API requests, responses and events to the calls and replies of a history.
 
 use zimra_protocol::api::{
-    self, Conversation, ConversationRequest, EventBody, Message, MessageContent, Post, PostRequest,
-    Request, Response, SyncPosition,
+    self, Conversation, ConversationRequest, EventBody, FileBytes, MediaPurpose, MediaRequest,
+    Message, MessageContent, Post, PostRequest, Request, Response, SyncPosition,
 };
 use zimra_protocol::codec::{self, Encoded};
+use zimra_protocol::hash::hash_bytes;
 use zimra_protocol::{
     AccountId, AccountKey, ConversationKey, Error, IdCipher, IdempotencyKey, PostId, PostKey,
     Timestamp,
@@ -45,7 +46,8 @@ impl Translator {
             None => &[],
         });
         let call = match &request.operation {
-            api::Operation::Account(_) | api::Operation::Media(_) => None,
+            api::Operation::Account(_) => None,
+            api::Operation::Media(request) => self.translate_media_request(request),
             api::Operation::Post(request) => self.translate_post_request(account, key, request),
             api::Operation::Conversation(request) => {
                 self.translate_conversation_request(account, key, request)
@@ -96,11 +98,12 @@ impl Translator {
                 SyncPosition::Before(cursor) => FeedPosition::Before(Fingerprint::new(&cursor.0)),
                 SyncPosition::Since(cursor) => FeedPosition::Since(Fingerprint::new(&cursor.0)),
             }),
-            PostRequest::CreatePost { ref text, reply_to, .. } => Call::Append {
+            PostRequest::CreatePost { ref text, reply_to, ref attachments } => Call::Append {
                 stream: StreamKey::Posts(account),
                 key,
                 digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
                 is_reply: reply_to.is_some(),
+                attachment: attachments.first().map(|it| Fingerprint::new(&it.file.0)),
             },
             PostRequest::GetPost { post_id } => Call::GetPost(self.cipher.decrypt_post(post_id)?),
             PostRequest::DeletePost { post_id } => {
@@ -131,12 +134,16 @@ impl Translator {
     ) -> Option<Call> {
         let decrypt_id = |conversation_id| self.cipher.decrypt_conversation(conversation_id);
         Some(match *request {
-            ConversationRequest::SendMessage { conversation_id, ref text, .. } => Call::Append {
-                stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
-                key,
-                digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
-                is_reply: false,
-            },
+            ConversationRequest::SendMessage { conversation_id, ref text, ref options } => {
+                Call::Append {
+                    stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
+                    key,
+                    digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
+                    is_reply: false,
+                    attachment: (options.as_ref().and_then(|it| it.attachments.first()))
+                        .map(|it| Fingerprint::new(&it.file.0)),
+                }
+            }
             ConversationRequest::ListMessages { conversation_id, range, .. } => {
                 Call::ListMessages { conversation: decrypt_id(conversation_id)?, range }
             }
@@ -162,6 +169,26 @@ impl Translator {
             | ConversationRequest::ListConversations { allow_unresolved: true, .. }
             | ConversationRequest::SetTitle { .. } => return None,
         })
+    }
+
+    fn translate_media_request(&self, request: &MediaRequest) -> Option<Call> {
+        match *request {
+            MediaRequest::CreateUpload { file, .. } => {
+                Some(Call::DeclareFile { content: Fingerprint::new(&file.sha256) })
+            }
+            MediaRequest::ReadMedia { media_id, .. } => {
+                // Another avatar deletes an avatar, which no call says.
+                let key = self
+                    .cipher
+                    .decrypt_media(media_id)
+                    .filter(|it| it.purpose != MediaPurpose::Avatar)?;
+                Some(Call::ReadFile { owner: key.owner, file: Fingerprint::new(&media_id.0) })
+            }
+            MediaRequest::DeleteMedia { media_id } => {
+                Some(Call::DeleteFile(Fingerprint::new(&media_id.0)))
+            }
+            _ => None,
+        }
     }
 
     fn translate_response(&self, call: &Call, response: &Response) -> Option<Reply> {
@@ -209,7 +236,16 @@ impl Translator {
                 since_cursor: Fingerprint::new(&page.since_cursor.0),
                 has_more: page.has_more,
             },
-            (Call::Append { .. }, _) => return None,
+            (Call::DeclareFile { .. }, Response::Upload(upload)) => {
+                let media =
+                    self.cipher.encrypt_media(self.cipher.decrypt_upload(upload.upload_id)?);
+                Reply::File(Fingerprint::new(&media.media_id.0))
+            }
+            (Call::ReadFile { .. }, Response::MediaPart(media, FileBytes(bytes))) => {
+                let is_whole = bytes.len() == media.byte_count as usize;
+                Reply::FileContent(is_whole.then(|| Fingerprint::new(&hash_bytes::<32>(bytes))))
+            }
+            (Call::Append { .. } | Call::DeclareFile { .. }, _) => return None,
             _ if call.is_write() || *call == Call::OtherRead => Reply::Done,
             _ => return None,
         })

@@ -27,13 +27,13 @@ pub enum Promise {
 /// One way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ViolationKind {
-    /// An acknowledged message or post is absent, replaced, or deleted without a request.
+    /// An acknowledged message, post or file is absent, replaced, or deleted without a request.
     LostWrite,
     /// The final reads did not return an acknowledged message or post.
     UnverifiedWrite,
     /// A post is not in a follower's feed although all deliveries have ended.
     LostFeedEntry,
-    /// An entry has a text or writer that no client sent.
+    /// An entry has a text or writer, or a file has bytes, that no client sent.
     WrongText,
     /// A response has the wrong type or a foreign id.
     MalformedReply,

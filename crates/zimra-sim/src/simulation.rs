@@ -39,7 +39,7 @@ pub(crate) struct Simulation {
 
 /// Runs the simulation that `seed` determines.
 pub fn simulate_seed(seed: u64) -> Report {
-    simulate_with_overrides(seed, |_| {})
+    simulate_with_overrides(seed, |parameters| parameters.has_files = seed % 4 == 3)
 }
 
 /// Like [`simulate_seed`], but two retired voters of a cell first lose their logs, one after the
@@ -59,6 +59,7 @@ pub fn simulate_archive_healing(seed: u64) -> Report {
     use crate::faults::ArchiveOutage::{FalseSuspicion, Loss, Stop};
     simulate_with_overrides(seed, |parameters| {
         parameters.archive_outages = vec![Loss, Stop, FalseSuspicion];
+        parameters.has_files = seed % 2 == 1;
         parameters.archive_outages.rotate_left(seed as usize % 3);
         let config = std::sync::Arc::make_mut(&mut parameters.config);
         config.archive_tail_age_s = config.archive_tail_age_s.min(3);
@@ -73,6 +74,7 @@ pub fn simulate_archive_healing(seed: u64) -> Report {
 /// replaced: 32 of them, which is all of the `dev` profile, if `seed` is a multiple of four.
 pub fn simulate_turnover(seed: u64) -> Report {
     simulate_with_overrides(seed, |parameters| {
+        parameters.has_files = seed % 2 == 1;
         parameters.destroyed_count = if seed.is_multiple_of(4) { 32 } else { 10 };
         parameters.max_event_count *= parameters.destroyed_count as u64;
         parameters.fault_mode = FaultMode::Overlapping;

@@ -1,9 +1,10 @@
-//! The checks. [`Streams`], [`Relations`] and [`Leases`] index the writes of the whole history;
+//! The checks. [`Streams`], [`Relations`], [`Files`] and [`Leases`] index the writes of the whole history;
 //! the other modules each check one account's operations against them.
 
 mod delivery;
 mod feed_expectations;
 mod feeds;
+mod files;
 mod leases;
 mod losses;
 mod monotonic_reads;
@@ -15,6 +16,7 @@ use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 pub use delivery::Delivery;
+pub(crate) use files::Files;
 pub(crate) use leases::Leases;
 pub(crate) use relations::Relations;
 pub(crate) use streams::{Streams, UnacknowledgedEntry};

@@ -135,7 +135,7 @@ impl Streams {
 
     pub(crate) fn add_operation(&mut self, operation: &Operation, violations: &mut Violations) {
         match operation.call {
-            Call::Append { stream, key, digest, is_reply } => {
+            Call::Append { stream, key, digest, is_reply, .. } => {
                 let mut write = Write {
                     digest,
                     writer: operation.account,

@@ -28,7 +28,7 @@ pub(crate) fn create_entry(sequence: u64, text: u32) -> Entry {
 
 pub(crate) fn create_append(stream: StreamKey, key: u32, text: u32) -> Call {
     let (key, digest) = (create_fingerprint(key), create_digest(text));
-    Call::Append { stream, key, digest, is_reply: false }
+    Call::Append { stream, key, digest, is_reply: false, attachment: None }
 }
 
 #[derive(Clone, Default)]

@@ -4,5 +4,6 @@ mod builder;
 mod conversations;
 mod delivery;
 mod feeds;
+mod files;
 mod leases;
 mod translation;

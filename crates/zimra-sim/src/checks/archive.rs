@@ -64,7 +64,9 @@ impl ArchivedPartition {
     }
 
     fn is_stored_on(&self, cluster: &Cluster, satellite: SatelliteId) -> bool {
-        cluster.satellites[&satellite].archive.store.lock_entries().contains_key(&self.build_key())
+        // A satellite exists only once a frame has reached it.
+        let satellite = cluster.satellites.get(&satellite);
+        satellite.is_some_and(|it| it.archive.store.lock_entries().contains_key(&self.build_key()))
     }
 
     /// Checks that the holders are in three planes, and on as many hosts as possible.
@@ -106,7 +108,10 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
     let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (satellite, entries) in &stores {
         for (key, value) in entries.iter() {
-            copies.entry(key).or_default().insert(*satellite, value);
+            // A late part of a complete file stays until the deletion of that file.
+            if key[1] != b'P' || !entries.contains_key(&[&[key[0], b'F'], &key[2..]].concat()) {
+                copies.entry(key).or_default().insert(*satellite, value);
+            }
         }
     }
     for (key, mut values) in copies {
@@ -150,10 +155,8 @@ impl TrimmedBatches {
             }
             let copies = partition.holders.into_iter().filter(|&holder| {
                 partition.is_stored_on(cluster, holder)
-                    || cluster.satellites[&holder]
-                        .archive
-                        .lost_keys
-                        .contains(&partition.build_key())
+                    || (cluster.satellites.get(&holder))
+                        .is_some_and(|it| it.archive.lost_keys.contains(&partition.build_key()))
             });
             let copies = Vec::from_iter(copies);
             if copies.len() < 2 {

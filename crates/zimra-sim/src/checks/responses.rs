@@ -3,7 +3,8 @@
 use rustc_hash::FxHashMap;
 use zimra_history::{Record, Reply};
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, Operation, PostRequest, Request, Response, SyncPosition,
+    AccountRequest, ConversationRequest, MediaRequest, Operation, PostRequest, Request, Response,
+    SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationKey, Error, ErrorCode, IdempotencyKey, SatelliteId, Timestamp, Token,
@@ -204,7 +205,14 @@ impl Checks {
                 }
                 _ => false,
             },
-            Operation::Media(_) => code == NotFound,
+            // The history checks the cause of a missing file.
+            Operation::Media(MediaRequest::ReadMedia { .. }) => code == NotFound,
+            // A late copy can follow the deletion, and disks that are lost in turn can lose a part.
+            Operation::Media(MediaRequest::CreateUpload { .. }) => code == NotFound,
+            Operation::Media(MediaRequest::CompleteUpload { .. }) => {
+                matches!(code, NotFound | ErrorCode::InvalidRequest)
+            }
+            Operation::Media(_) => false,
             Operation::Conversation(request) => self.is_expected_conversation_error(request, code),
         }
     }

@@ -101,7 +101,7 @@ impl Session {
         Ok(())
     }
 
-    async fn perform_request(&self, mut request: Request) -> Result<(), String> {
+    pub(super) async fn perform_request(&self, mut request: Request) -> Result<(), String> {
         let random = &self.device.simulation.random;
         let is_retried = request.operation.is_write() && random.draw_bool(0.7);
         let max_retry_count = if is_retried { u32::MAX } else { 0 };
@@ -298,7 +298,7 @@ impl Session {
         self.device.simulation.random.choose_item(&[1, 3, 20])
     }
 
-    fn generate_text(&self) -> String {
+    pub(super) fn generate_text(&self) -> String {
         let Simulation { random, parameters, workload, .. } = &*self.device.simulation;
         let tag = format_write_tag(workload.allocate_number());
         let is_long = random.draw_bool(parameters.long_text_probability);

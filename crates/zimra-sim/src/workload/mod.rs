@@ -5,6 +5,7 @@ mod actions;
 mod connection;
 mod device;
 mod events;
+mod files;
 mod large_groups;
 mod read_back;
 
@@ -12,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use zimra_protocol::{AccountId, ConversationId, PostId};
+use zimra_protocol::{AccountId, ConversationId, MediaId, PostId};
 
 pub(crate) use self::actions::Action;
 use self::device::Device;
@@ -29,6 +30,8 @@ pub(crate) struct Workload {
     sessions: RefCell<Vec<Rc<Session>>>,
     /// Every acknowledged post.
     posts: RefCell<Vec<PostId>>,
+    /// Every acknowledged file.
+    files: RefCell<Vec<MediaId>>,
     /// Numbers devices and writes.
     last_number: Cell<u32>,
     is_stopping: Cell<bool>,
@@ -123,6 +126,10 @@ async fn run_user(simulation: &Rc<Simulation>, index: usize) -> Result<(), Strin
         let session = Rc::new(Session { device, user: user.clone(), cursors: Default::default() });
         if device_index == 0 {
             workload.sessions.borrow_mut().push(session.clone());
+        }
+        if device_index == 0 && parameters.has_files {
+            let session = session.clone();
+            spawn_writer(simulation, async move |_| session.run_file_actions().await);
         }
         if random.draw_bool(0.6) {
             events::start_stream(session.clone());

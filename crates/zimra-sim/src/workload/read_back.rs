@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use zimra_history::{Call, Reply};
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, MessageRange, Operation, PageQuery, Post, PostRequest,
@@ -30,6 +30,8 @@ struct AccountView {
 pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     let sessions = simulation.workload.sessions.borrow().clone();
     let views = try_join_all(sessions.iter().map(|session| session.read_account())).await?;
+    let files = simulation.workload.files.take().into_iter();
+    join_all(files.zip(sessions.iter().cycle()).map(|(id, it)| it.read_file(id, u32::MAX))).await;
     let views = BTreeMap::from_iter(views.iter().map(|it| (it.profile.account.account_id, it)));
     check_equal("the number of accounts", views.len(), sessions.len())?;
     for (account_id, view) in &views {
