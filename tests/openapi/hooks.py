@@ -21,8 +21,13 @@ UNSTATED_RULES = [
     "is required with",
     "must name another account",
     "^Idempotency-Key: this header is required",
+    "^content_type (must be one of|.* is not accepted for the purpose)",
+    "^byte_count must be 1 to",
+    "^a part (must start and end|at offset)",
     # Values depend on the cluster's state.
     "^sequence must be at most",
+    "^media_id must name a file that the caller uploaded",
+    "^the parts? (at offset|have another hash)",
     "cannot follow or block itself",
     "with this Idempotency-Key was refused",
     # JSON Schema counts 1.0 as an integer.

@@ -16,6 +16,7 @@ from .checks import SAFETY_CHECKS, TIMING_CHECKS
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import Cluster
 from .faults import inject_faults
+from .files import probe_files
 from .history import History
 from .limits import probe_limits
 from .outage import OUTAGE_PROFILE, probe_outage
@@ -56,9 +57,11 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         violations += probe_upgrade(cluster, workload, arguments.binary)
     cluster.start_idle_terminals()
     workload.stop_event.clear()
-    with ThreadPoolExecutor(2) as executor:
+    with ThreadPoolExecutor(3) as executor:
         refusals = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
         visibility = executor.submit(probe_visibility, cluster, workload.stop_event)
+        ports = cluster.terminal_ports
+        files = executor.submit(probe_files, ports, cluster.data_directory, workload.stop_event)
         users, duration_s = workload.users, arguments.duration
         if (loop_count := arguments.starve) is None:
             workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
@@ -66,7 +69,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
             workload.run_users(
                 lambda: inject_starved_faults(cluster, history, users, loop_count, duration_s)
             )
-    violations += refusals.result() + visibility.result()
+    violations += refusals.result() + visibility.result() + files.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")

@@ -1,5 +1,6 @@
 """An HTTP and SSE client that appends everything it sends and receives to a history."""
 
+import hashlib
 import json
 import random
 import socket
@@ -52,6 +53,12 @@ ROUTES = {
     "mark_read": "PUT /conversations/{conversation_id}/read",
     "add_member": "PUT /conversations/{conversation_id}/members/{account_id}",
     "remove_member": "DELETE /conversations/{conversation_id}/members/{account_id}",
+    "upload_media": "POST /media",
+    "create_upload": "POST /uploads",
+    "write_part": "PUT /uploads/{upload_id}/content",
+    "complete_upload": "POST /uploads/{upload_id}/completion",
+    "download_media": "GET /media/{media_id}",
+    "delete_media": "DELETE /media/{media_id}",
 }
 
 
@@ -101,7 +108,10 @@ class Device:
             with closing(HTTPConnection("127.0.0.1", self.port, SOCKET_TIMEOUT_S)) as connection:
                 connection.request(method, path, body, headers)
                 reply = connection.getresponse()
-                content = json.loads(reply.read() or "{}")
+                if operation == "download_media" and reply.status == 200:
+                    content = {"sha256": hashlib.sha256(reply.read()).hexdigest()}
+                else:
+                    content = json.loads(reply.read() or "{}")
                 result = reply.status, content, reply.getheader("Retry-After")
         except (OSError, HTTPException) as error:
             result = NO_REPLY, {"detail": repr(error)}, None
@@ -142,8 +152,8 @@ def encode_request(operation: str, arguments: Json) -> tuple[str, str, bytes | N
     path_names = {name for _, name, _, _ in string.Formatter().parse(template)}
     fields = {name: value for name, value in arguments.items() if name not in path_names}
     path = "/v1" + template.format(**arguments)
-    if method == "GET":
-        return method, f"{path}?{urlencode(fields)}", None
+    if (content := fields.pop("content", None)) or method == "GET":
+        return method, f"{path}?{urlencode(fields)}", content
     return method, path, json.dumps(fields, ensure_ascii=False).encode() if fields else None
 
 
