@@ -153,7 +153,9 @@ impl Session {
                 return Some(());
             }
         };
-        if operation.is_write()
+        if action == Action::SendMessage && plan.scenario.load.file_share.sample(&mut random) {
+            tasks.spawn_local(self.device.clone().send_with_file(label, operation, random));
+        } else if operation.is_write()
             && let steps = WriteSteps::sample(&plan.scenario.load, &mut random)
             && steps != WriteSteps::default()
         {

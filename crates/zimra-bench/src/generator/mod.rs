@@ -8,6 +8,7 @@ mod arrivals;
 mod assignment;
 mod celebrities;
 mod device;
+mod files;
 mod processes;
 mod reactor;
 mod read_back;

@@ -33,6 +33,9 @@ pub(crate) struct Load {
     /// The feed loads that fetch the newest page. The others are refreshes.
     pub(crate) full_page_share: Share,
     pub(crate) group_send_share: Share,
+    /// The messages that have a file of `file_bytes`.
+    pub(crate) file_share: Share,
+    pub(crate) file_bytes: NonZeroU32,
     /// A history page ends within this many messages of the end of the preloaded history.
     pub(crate) history_depth: NonZeroU32,
     /// The sessions whose account is the one that their generator signed in last.
@@ -70,6 +73,8 @@ impl Default for Load {
             conversation_reads_per_s: Quantity(0.0),
             full_page_share: Share(0.25),
             group_send_share: Share(0.1),
+            file_share: Share(0.0),
+            file_bytes: const { NonZeroU32::new(30_000).unwrap() },
             history_depth: NonZeroU32::MAX,
             second_device_share: Share(0.0),
             roaming_share: Share(0.0),
