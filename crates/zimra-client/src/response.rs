@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zimra_protocol::api::{
     AccountSummary, Conversation, Credentials, FeedPage, Media, Message, Page, Post, Profile,
-    Receipt, Response, SessionInfo, SyncPage, Upload,
+    Receipt, Response, SessionInfo, Settings, SyncPage, Upload,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
@@ -51,6 +51,7 @@ implement_from_response! {
     Credentials: Response::Credentials(credentials) => credentials,
     Vec<SessionInfo>: Response::Sessions(sessions) => sessions,
     Profile: Response::Profile(profile) => profile,
+    Settings: Response::Settings(settings) => settings,
     Page<AccountSummary>: Response::Accounts(page) => page,
     Post: Response::Post(post, _) => decode_post(&post)?,
     Acknowledged<Post>: Response::Post(post, receipt) => Self { value: decode_post(&post)?, receipt },

@@ -2,8 +2,8 @@
 
 use zimra_protocol::api::{
     AccountRequest, AccountSummary, Attachment, Conversation, ConversationRequest, FeedPage,
-    Message, MessageRange, Operation, Page, PageQuery, Password, Post, PostRequest, Profile,
-    Request, Role, SendOptions, SessionInfo, SyncPage, SyncPosition,
+    Message, MessageRange, Operation, Page, PageQuery, Password, PositionUpdate, Post, PostRequest,
+    Profile, Request, Role, SendOptions, SessionInfo, Settings, SyncPage, SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, IdempotencyKey, MediaId, PostId, SessionId, Token,
@@ -117,6 +117,16 @@ impl Session {
         bio: Option<String>,
     ) -> Result<Profile, Error> {
         self.execute(AccountRequest::UpdateProfile { display_name, bio }).await
+    }
+
+    /// Returns the account's settings.
+    pub async fn get_settings(&self) -> Result<Settings, Error> {
+        self.execute(AccountRequest::GetSettings).await
+    }
+
+    /// Sets whether [`Self::set_positions`] tells peers how far the account has read.
+    pub async fn set_read_sharing(&self, is_shared: bool) -> Result<Settings, Error> {
+        self.execute(AccountRequest::UpdateSettings { share_read_position: Some(is_shared) }).await
     }
 
     /// Changes the password and revokes the account's other sessions.
@@ -321,7 +331,33 @@ impl Session {
         self.execute(ConversationRequest::ListMessages { conversation_id, range, limit }).await
     }
 
-    /// Replaces one of the account's messages with a tombstone.
+    /// Gives one of the account's messages a new text, and returns the record of the edit.
+    pub async fn edit_message(
+        &self,
+        conversation_id: ConversationId,
+        sequence: u64,
+        text: impl Into<String>,
+    ) -> Result<Acknowledged<Message>, Error> {
+        self.execute(ConversationRequest::EditMessage {
+            conversation_id,
+            sequence,
+            text: text.into(),
+        })
+        .await
+    }
+
+    /// Replaces the account's reaction to a message, or removes it. Returns the record of that change.
+    pub async fn set_reaction(
+        &self,
+        conversation_id: ConversationId,
+        sequence: u64,
+        emoji: Option<&str>,
+    ) -> Result<Acknowledged<Message>, Error> {
+        let emoji = emoji.map(str::to_owned);
+        self.execute(ConversationRequest::SetReaction { conversation_id, sequence, emoji }).await
+    }
+
+    /// Replaces one of the account's messages, and its edits, with tombstones.
     pub async fn delete_message(
         &self,
         conversation_id: ConversationId,
@@ -330,7 +366,13 @@ impl Session {
         self.execute(ConversationRequest::DeleteMessage { conversation_id, sequence }).await
     }
 
-    /// Raises the account's read position to `sequence`.
+    /// Raises the positions of up to 100 conversations, and shares those of direct ones with their peers.
+    /// Collect them for about 2 s, because each call is one write.
+    pub async fn set_positions(&self, items: Vec<PositionUpdate>) -> Result<(), Error> {
+        self.execute(ConversationRequest::SetPositions { items }).await
+    }
+
+    /// Raises the account's read position to `sequence`, and shares it with nobody.
     pub async fn mark_read(
         &self,
         conversation_id: ConversationId,

@@ -91,6 +91,10 @@ impl Display for Reply {
             }
             Self::ReadEvent { sequence, .. } => write!(formatter, "read #{sequence}"),
             Self::DeleteEvent { sequence, .. } => write!(formatter, "deleted #{sequence}"),
+            Self::GapEvent { after, before, .. } => {
+                write!(formatter, "gap between #{after} and #{before}")
+            }
+            Self::PositionEvent { positions, .. } => write!(formatter, "{positions:?}"),
             Self::Failed(code) => formatter.write_str(code.as_str()),
             Self::Done
             | Self::Unanswered

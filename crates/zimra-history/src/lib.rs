@@ -28,8 +28,8 @@ pub use file::{HistoryError, HistoryReader, HistoryWriter};
 pub use findings::{Findings, Statistics};
 pub use partition::{PartialFindings, Partition, Partitioning};
 pub use record::{
-    Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Operation, Record,
-    Relation, Reply, StreamKey,
+    AppendKind, Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint,
+    Operation, Record, Relation, Reply, StreamKey,
 };
 pub use translator::Translator;
 pub use violation::{Promise, Violation, ViolationKind, Violations};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zimra_protocol::api::{MessageRange, Receipt};
+use zimra_protocol::api::{MessageRange, PeerPositions, Receipt};
 use zimra_protocol::{
     AccountId, AccountKey, CellId, ConversationKey, ErrorCode, LeaseNumber, PostKey, SatelliteId,
     Timestamp,
@@ -98,16 +98,31 @@ pub enum FeedPosition {
     Since(Fingerprint),
 }
 
+/// What an append does besides adding its entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendKind {
+    /// A post, or a message that raises its sender's read position to itself.
+    Plain,
+    /// A post that replies to another.
+    Reply,
+    /// A message that raises its sender's read position to at most this sequence number.
+    Queued(u64),
+    /// An edit, which is deleted with the message that has this sequence number.
+    Edit(u64),
+    /// A reaction.
+    Reaction,
+}
+
 /// What a client asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Call {
-    /// Sends a message or publishes a post. `attachment` is its first file.
+    /// Sends a message, edit or reaction, or publishes a post. `attachment` is its first file.
     Append {
         stream: StreamKey,
         key: Fingerprint,
         digest: Digest,
-        is_reply: bool,
+        kind: AppendKind,
         attachment: Option<Fingerprint>,
     },
     /// Deletes a message or post.
@@ -198,6 +213,10 @@ pub enum Reply {
     ReadEvent { conversation: ConversationKey, sequence: u64 },
     /// A message was deleted.
     DeleteEvent { conversation: ConversationKey, sequence: u64 },
+    /// The event stream omits the entries between `after` and `before`.
+    GapEvent { conversation: ConversationKey, after: u64, before: u64 },
+    /// The peer's positions rose.
+    PositionEvent { conversation: ConversationKey, positions: PeerPositions },
     /// An error.
     Failed(ErrorCode),
     /// Nothing.
@@ -236,7 +255,7 @@ impl Entry {
 /// What an entry holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
-    /// A message or post.
+    /// A message, edit, reaction or post.
     Text(Digest),
     /// A change of a group's members or title.
     GroupChange(Digest),
@@ -253,6 +272,8 @@ pub struct ConversationRow {
     pub last_sequence: u64,
     /// The member's read position.
     pub read_sequence: u64,
+    /// What the peer has shared.
+    pub peer_positions: PeerPositions,
     /// The last message.
     pub last_entry: Option<Entry>,
 }

@@ -12,8 +12,8 @@ use zimra_protocol::{
 };
 
 use crate::{
-    Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Relation, Reply,
-    StreamKey,
+    AppendKind, Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint, Relation,
+    Reply, StreamKey,
 };
 
 /// The fields of a [`Post`]. They have its encoding, and decode without its three allocations.
@@ -78,7 +78,11 @@ impl Translator {
             EventBody::Read { sequence, .. } => Reply::ReadEvent { conversation, sequence },
             EventBody::Conversation { deleted_sequence, .. } => deleted_sequence
                 .map_or(Reply::Done, |sequence| Reply::DeleteEvent { conversation, sequence }),
-            EventBody::Gap { .. } | EventBody::CaughtUp => Reply::Done,
+            EventBody::Gap { after, before, .. } => Reply::GapEvent { conversation, after, before },
+            EventBody::PeerPosition { positions, .. } => {
+                Reply::PositionEvent { conversation, positions }
+            }
+            EventBody::CaughtUp => Reply::Done,
         }
     }
 
@@ -102,7 +106,7 @@ impl Translator {
                 stream: StreamKey::Posts(account),
                 key,
                 digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
-                is_reply: reply_to.is_some(),
+                kind: if reply_to.is_some() { AppendKind::Reply } else { AppendKind::Plain },
                 attachment: attachments.first().map(|it| Fingerprint::new(&it.file.0)),
             },
             PostRequest::GetPost { post_id } => Call::GetPost(self.cipher.decrypt_post(post_id)?),
@@ -133,15 +137,50 @@ impl Translator {
         request: &ConversationRequest,
     ) -> Option<Call> {
         let decrypt_id = |conversation_id| self.cipher.decrypt_conversation(conversation_id);
+        let sender = self.cipher.encrypt_account(account);
+        let attachment = match request {
+            ConversationRequest::SendMessage { options: Some(options), .. } => {
+                options.attachments.first().map(|it| Fingerprint::new(&it.file.0))
+            }
+            _ => None,
+        };
+        let build_append = |conversation_id, digest, kind| {
+            Some(Call::Append {
+                stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
+                key,
+                digest,
+                kind,
+                attachment,
+            })
+        };
         Some(match *request {
             ConversationRequest::SendMessage { conversation_id, ref text, ref options } => {
-                Call::Append {
-                    stream: StreamKey::Conversation(decrypt_id(conversation_id)?),
-                    key,
-                    digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
-                    is_reply: false,
-                    attachment: (options.as_ref().and_then(|it| it.attachments.first()))
-                        .map(|it| Fingerprint::new(&it.file.0)),
+                let (quote, read_sequence) = options
+                    .as_ref()
+                    .map_or((None, None), |it| (it.reply_to_sequence, it.read_sequence));
+                let kind = read_sequence.map_or(AppendKind::Plain, AppendKind::Queued);
+                build_append(conversation_id, hash_message(sender, text, quote), kind)?
+            }
+            ConversationRequest::EditMessage { conversation_id, sequence, ref text } => {
+                let content =
+                    MessageContent::Edit { target_sequence: sequence, text: text.clone() };
+                build_append(
+                    conversation_id,
+                    hash_content(sender, &content),
+                    AppendKind::Edit(sequence),
+                )?
+            }
+            ConversationRequest::SetReaction { conversation_id, sequence, ref emoji } => {
+                let content =
+                    MessageContent::Reaction { target_sequence: sequence, emoji: emoji.clone() };
+                build_append(conversation_id, hash_content(sender, &content), AppendKind::Reaction)?
+            }
+            // A call has a fixed size, so it names only the first read position.
+            ConversationRequest::SetPositions { ref items } => {
+                let item = items.iter().find(|it| it.read_sequence > 0)?;
+                Call::MarkRead {
+                    conversation: decrypt_id(item.conversation_id)?,
+                    sequence: item.read_sequence,
                 }
             }
             ConversationRequest::ListMessages { conversation_id, range, .. } => {
@@ -265,6 +304,7 @@ impl Translator {
             conversation: self.cipher.decrypt_conversation(item.conversation_id)?,
             last_sequence: item.last_sequence,
             read_sequence: item.read_sequence,
+            peer_positions: item.peer_positions,
             last_entry: item.last_message.as_ref().map(translate_message),
         })
     }
@@ -283,11 +323,28 @@ impl Translator {
 fn translate_message(message: &Message) -> Entry {
     let sender = message.sender_id;
     let content = match &message.content {
-        MessageContent::Text(text) => Content::Text(Digest::new(sender, text.as_bytes())),
-        MessageContent::Deleted => Content::Deleted,
-        change => Content::GroupChange(Digest::new(sender, &codec::encode(change))),
+        MessageContent::Text(text) => {
+            let quote = message.details.as_ref().and_then(|it| it.reply_to_sequence);
+            Content::Text(hash_message(sender, text, quote))
+        }
+        MessageContent::Deleted | MessageContent::DeletedAnnotation => Content::Deleted,
+        annotation if annotation.get_target().is_some() => {
+            Content::Text(hash_content(sender, annotation))
+        }
+        change => Content::GroupChange(hash_content(sender, change)),
     };
     Entry { sequence: message.sequence, content }
+}
+
+fn hash_message(sender: AccountId, text: &str, quote: Option<u64>) -> Digest {
+    match quote {
+        Some(sequence) => Digest::new(sender, &codec::encode(&(sequence, text))),
+        None => Digest::new(sender, text.as_bytes()),
+    }
+}
+
+fn hash_content(sender: AccountId, content: &MessageContent) -> Digest {
+    Digest::new(sender, &codec::encode(content))
 }
 
 fn map_all<T, U>(items: &[T], translate: impl Fn(&T) -> Option<U>) -> Option<Vec<U>> {

@@ -53,6 +53,17 @@ pub const MAX_PAGE_ITEMS: u32 = 200;
 pub const DEFAULT_PAGE_ITEMS: u32 = 20;
 /// The messages of a page when the request gives no limit.
 pub const DEFAULT_MESSAGE_PAGE_ITEMS: u32 = 50;
+/// The most by which the sequence number of an edit or reaction exceeds that of its message. It bounds
+/// the records that a page reads to find them.
+pub const MAX_ANNOTATION_DISTANCE: u64 = 1000;
+/// The edits of one message.
+pub const MAX_EDITS: usize = 5;
+/// The age up to which a message can be edited.
+pub const MAX_EDIT_AGE: Duration = Duration::from_secs(15 * 60);
+/// The conversations of one update of positions.
+pub const MAX_POSITION_UPDATES: usize = 100;
+/// The emoji of a reaction.
+pub const EMOJI_BYTES: RangeInclusive<usize> = 1..=32;
 
 /// Fails unless an account that has `stream_count` event streams may open another.
 pub fn check_stream_count(stream_count: usize) -> Result<(), Error> {

@@ -72,6 +72,8 @@ pub(crate) struct Parameters {
     pub(crate) actions: Vec<Action>,
     /// Whether each user also uploads, attaches and reads files.
     pub(crate) has_files: bool,
+    /// Adds quotes, edits, reactions, shared positions and backlog limits.
+    pub(crate) has_rich_actions: bool,
     pub(crate) max_action_interval_ms: u64,
     /// Long texts make checkpoints span several frames, and fill archive batches.
     pub(crate) long_text_probability: f64,
@@ -128,6 +130,7 @@ impl Parameters {
             large_group_cell_count: None,
             actions: [Action::BASE_MIX, &optional_actions].concat(),
             has_files: false,
+            has_rich_actions: false,
             max_action_interval_ms: random.choose_item(&[300, 600, 3000]),
             long_text_probability: random.choose_item(&[0.0, 0.05, 0.3]),
             unordered_key_probability: random.choose_item(&[0.0, 0.2, 1.0]),

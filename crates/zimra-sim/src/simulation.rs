@@ -37,9 +37,12 @@ pub(crate) struct Simulation {
     spawner: LocalSpawner,
 }
 
-/// Runs the simulation that `seed` determines.
+/// Runs the simulation that `seed` determines. An odd one has edits, reactions and shared positions too.
 pub fn simulate_seed(seed: u64) -> Report {
-    simulate_with_overrides(seed, |parameters| parameters.has_files = seed % 4 == 3)
+    simulate_with_overrides(seed, |parameters| {
+        parameters.has_files = seed % 4 == 3;
+        parameters.has_rich_actions = seed % 2 == 1;
+    })
 }
 
 /// Like [`simulate_seed`], but two retired voters of a cell first lose their logs, one after the

@@ -70,6 +70,7 @@ pub enum Notice {
     Series(Vec<messaging::OvertakingNotice>),
     NumberedNames(Box<messaging::NumberedNamesNotice>),
     Suspension(messaging::SuspensionNotice),
+    Position(messaging::PositionNotice),
 }
 
 impl Notice {
@@ -84,6 +85,7 @@ impl Notice {
             Self::NumberedNames(it) => it.notice.recipients.len(),
             Self::Series(notices) => notices.iter().map(|it| it.notice.count_recipients()).sum(),
             Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) | Self::Suspension(_) => 0,
+            Self::Position(_) => 1,
         }
     }
 }
@@ -453,6 +455,7 @@ pub(crate) fn apply_command(
                         messaging::apply_suspension_notice(state, it, effects)
                     }
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
+                    Notice::Position(it) => messaging::apply_position_notice(state, it, effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::Recovery(notice) => recovery_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),

@@ -77,6 +77,7 @@ macro_rules! define_append_commands {
 define_append_commands! {
     Messaging(messaging::AppendMessage.0),
     Messaging(messaging::RefuseMessage.0),
+    Messaging(messaging::AppendAnnotation.append),
     Accounts(accounts::RefuseAppend.0),
     Publishing(publishing::CreatePost.append),
     Media(media::CreateUpload.append),
@@ -120,12 +121,13 @@ fn apply_once(
 }
 
 /// Returns whether a fence needs no stored success of `command`: a group and a deleted account prove
-/// their own, and `RequireMessage` only precedes a write. Replay fixes this list for existing commands.
+/// their own, `RequireMessage` only precedes a write, and positions can be set again with a new key.
+/// Replay fixes this list for existing commands.
 fn omits_success(command: &Command) -> bool {
-    use messaging::Command::{CreateGroup, RequireMessage};
+    use messaging::Command::{CreateGroup, RequireMessage, SetPositions};
     matches!(
         command,
-        Command::Messaging(CreateGroup(_) | RequireMessage(_))
+        Command::Messaging(CreateGroup(_) | RequireMessage(_) | SetPositions(_))
             | Command::Accounts(accounts::Command::DeleteAccount(_))
     )
 }

@@ -112,6 +112,8 @@ checkpoint_fields!(CellState {
     streams.memberships,
     messaging.inboxes.detached_rows,
     media,
+    messaging.annotation_reaches,
+    messaging.positions,
 });
 
 impl CellState {

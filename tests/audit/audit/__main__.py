@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from .annotations import probe_annotations
 from .checks import SAFETY_CHECKS, TIMING_CHECKS
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import Cluster
@@ -57,7 +58,10 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         violations += probe_upgrade(cluster, workload, arguments.binary)
     cluster.start_idle_terminals()
     workload.stop_event.clear()
-    with ThreadPoolExecutor(3) as executor:
+    with ThreadPoolExecutor(4) as executor:
+        annotations = executor.submit(
+            probe_annotations, cluster.terminal_ports, workload.stop_event
+        )
         refusals = executor.submit(probe_refusals, cluster.terminal_ports, workload.stop_event)
         visibility = executor.submit(probe_visibility, cluster, workload.stop_event)
         ports = cluster.terminal_ports
@@ -69,7 +73,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
             workload.run_users(
                 lambda: inject_starved_faults(cluster, history, users, loop_count, duration_s)
             )
-    violations += refusals.result() + visibility.result() + files.result()
+    violations += annotations.result() + refusals.result() + visibility.result() + files.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")

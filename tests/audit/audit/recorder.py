@@ -51,6 +51,11 @@ ROUTES = {
     "list_messages": "GET /conversations/{conversation_id}/messages",
     "delete_message": "DELETE /conversations/{conversation_id}/messages/{sequence}",
     "mark_read": "PUT /conversations/{conversation_id}/read",
+    "edit_message": "PATCH /conversations/{conversation_id}/messages/{sequence}",
+    "set_reaction": "PUT /conversations/{conversation_id}/messages/{sequence}/reaction",
+    "remove_reaction": "DELETE /conversations/{conversation_id}/messages/{sequence}/reaction",
+    "set_positions": "PUT /positions",
+    "update_settings": "PATCH /accounts/me/settings",
     "add_member": "PUT /conversations/{conversation_id}/members/{account_id}",
     "remove_member": "DELETE /conversations/{conversation_id}/members/{account_id}",
     "upload_media": "POST /media",
@@ -160,8 +165,8 @@ def encode_request(operation: str, arguments: Json) -> tuple[str, str, bytes | N
 class EventStream:
     """Records a device's events after `cursor`, and resumes at a random terminal when closed."""
 
-    def __init__(self, device: Device, cursor: str):
-        self.device, self.cursor = device, cursor
+    def __init__(self, device: Device, cursor: str, query: str = ""):
+        self.device, self.cursor, self.query = device, cursor, query
         self.is_stopped, self.start_s = False, 0.0
         self.socket: socket.socket | None = None
         self.thread = threading.Thread(target=self.run_stream, daemon=True)
@@ -187,7 +192,7 @@ class EventStream:
     def read_events(self, connection: HTTPConnection) -> None:
         headers = self.device.build_headers() | {"Last-Event-ID": self.cursor}
         self.start_s = time.monotonic()
-        connection.request("GET", "/v1/events", headers=headers)
+        connection.request("GET", f"/v1/events{self.query}", headers=headers)
         self.socket = connection.sock
         reply = connection.getresponse()
         if reply.status != 200:

@@ -12,6 +12,7 @@ mod files;
 mod processes;
 mod reactor;
 mod read_back;
+mod responses;
 mod session;
 mod settled_reads;
 mod sign_ins;

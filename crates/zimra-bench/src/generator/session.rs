@@ -10,11 +10,13 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use zimra_history::{Call, CheckOptions, Reply};
+use zimra_protocol::api::EventBody;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Cursor, Timestamp};
 
 use super::actions::{Action, ActionRates};
 use super::arrivals::Arrival;
 use super::device::{Device, Label};
+use super::responses::PendingPositions;
 use super::{Generator, Terminal};
 use crate::clock;
 use crate::population::Conversation;
@@ -45,6 +47,7 @@ pub(super) struct Session {
     pub(super) following: RefCell<Vec<AccountKey>>,
     pub(super) blocked: RefCell<Vec<AccountKey>>,
     pub(super) feed_cursor: Cell<Option<Cursor>>,
+    pub(super) pending_positions: PendingPositions,
     event_cursor: Cell<Option<Cursor>>,
     /// The time at which the event stream first opened after the last outage.
     subscribed_since: Cell<Option<Timestamp>>,
@@ -136,6 +139,7 @@ impl Session {
             following: RefCell::new(following),
             blocked: RefCell::default(),
             feed_cursor: Cell::default(),
+            pending_positions: RefCell::default(),
             event_cursor: Cell::default(),
             subscribed_since: Cell::default(),
             _tracker_token: terminal.generator.tasks.token(),
@@ -196,7 +200,10 @@ impl Session {
         }
     }
 
-    async fn read_event_stream(&self, is_resumed: bool) -> Result<(), zimra_protocol::Error> {
+    async fn read_event_stream(
+        self: &Rc<Self>,
+        is_resumed: bool,
+    ) -> Result<(), zimra_protocol::Error> {
         let Device { terminal, token, .. } = &self.device;
         let client = terminal.get_client();
         let session = client.handle.create_session(*token);
@@ -209,6 +216,9 @@ impl Session {
             self.event_cursor.set(Some(event.cursor));
             let reply = terminal.generator.translator.translate_event(&event.body);
             self.device.record_instant(Call::ReceiveEvent, reply);
+            if let EventBody::Message(message) = &event.body {
+                self.respond_to_message(message);
+            }
         }
         Ok(())
     }

@@ -134,7 +134,39 @@ async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<(
         let sent = fixture.create_session(1).send_message(conversation_id, "unread", None).await?;
         Ok(MarkRead { conversation_id, sequence: sent.value.sequence })
     };
-    timer.measure_write(user, mark_read).await
+    timer.measure_write(user, mark_read).await?;
+    let send_target = async || {
+        anyhow::Ok(user.send_message(conversation_id, "target", None).await?.value.sequence)
+    };
+    let edit_message = async || {
+        Ok(EditMessage { conversation_id, sequence: send_target().await?, text: create_text() })
+    };
+    timer.measure_write(user, edit_message).await?;
+    for emoji in [Some("👍"), None] {
+        let set_reaction = async || {
+            Ok(SetReaction {
+                conversation_id,
+                sequence: send_target().await?,
+                emoji: emoji.map(Into::into),
+            })
+        };
+        timer.measure_write(user, set_reaction).await?;
+    }
+    let set_positions = async || {
+        let read_sequence = send_target().await?;
+        Ok(SetPositions {
+            items: vec![zimra_protocol::api::PositionUpdate {
+                conversation_id,
+                delivered_sequence: 0,
+                read_sequence,
+            }],
+        })
+    };
+    timer.measure_write(user, set_positions).await?;
+    timer
+        .measure_write(user, async || Ok(UpdateSettings { share_read_position: Some(true) }))
+        .await?;
+    timer.measure_read(user, GetSettings, 1).await
 }
 
 async fn measure_conversations(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> {

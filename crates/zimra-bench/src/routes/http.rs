@@ -112,6 +112,11 @@ impl From<&AccountRequest> for HttpRequest {
                 .with_body(json!({"handle": handle, "password": password})),
             SignIn { handle, password, .. } => Self::new("POST", "/sessions", &[])
                 .with_body(json!({"handle": handle, "password": password})),
+            GetSettings => Self::new("GET", "/accounts/me/settings", &[]),
+            UpdateSettings { share_read_position } => {
+                Self::new("PATCH", "/accounts/me/settings", &[])
+                    .with_body(json!({"share_read_position": share_read_position}))
+            }
             ListSessions => Self::new("GET", "/sessions", &[]),
             RevokeSession { session_id } => Self::new("DELETE", "/sessions/*", &[session_id]),
             GetProfile { account_id: None } => Self::new("GET", "/accounts/me", &[]),
@@ -192,6 +197,26 @@ impl From<&ConversationRequest> for HttpRequest {
             }
             DeleteMessage { conversation_id: id, sequence } => {
                 Self::new("DELETE", "/conversations/*/messages/*", &[id, sequence])
+            }
+            EditMessage { conversation_id: id, sequence, text } => {
+                Self::new("PATCH", "/conversations/*/messages/*", &[id, sequence])
+                    .with_body(json!({"text": text}))
+            }
+            SetReaction { conversation_id: id, sequence, emoji } => {
+                let build_request = |method| {
+                    Self::new(method, "/conversations/*/messages/*/reaction", &[id, sequence])
+                };
+                match emoji {
+                    Some(emoji) => build_request("PUT").with_body(json!({"emoji": emoji})),
+                    None => build_request("DELETE"),
+                }
+            }
+            SetPositions { items } => {
+                let items = Vec::from_iter(items.iter().map(|it| {
+                    let (id, delivered) = (it.conversation_id.to_string(), it.delivered_sequence);
+                    json!({"conversation_id": id, "delivered_sequence": delivered, "read_sequence": it.read_sequence})
+                }));
+                Self::new("PUT", "/positions", &[]).with_body(json!({"items": items}))
             }
             MarkRead { conversation_id: id, sequence } => {
                 Self::new("PUT", "/conversations/*/read", &[id])

@@ -49,6 +49,10 @@ pub(crate) struct Load {
     /// The messages and posts that are deleted after `repeat_delay_s` on average.
     pub(crate) delete_share: Share,
     pub(crate) repeat_delay_s: Seconds,
+    /// The messages whose delivery and read positions are shared.
+    pub(crate) position_share: Share,
+    /// The messages that get a reaction.
+    pub(crate) reaction_share: Share,
     /// The sessions that also send `bulk_sends_per_s` messages a second, which does not scale.
     pub(crate) bulk_sender_share: Share,
     pub(crate) bulk_sends_per_s: Quantity,
@@ -82,6 +86,8 @@ impl Default for Load {
             late_duplicate_share: Share(0.0),
             delete_share: Share(0.0),
             repeat_delay_s: Seconds(20.0),
+            position_share: Share(0.0),
+            reaction_share: Share(0.0),
             bulk_sender_share: Share(0.0),
             bulk_sends_per_s: Quantity(100.0),
             phases: Vec::new(),

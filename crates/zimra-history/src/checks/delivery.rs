@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, ConversationKey, Timestamp};
 
 use super::losses::find_lost_deliveries;
+use super::streams::StoredEntry;
 use super::{AccountHistory, Relations, Streams};
 use crate::{Call, Findings, Operation, Reply, StreamKey, ViolationKind, Violations};
 
@@ -27,6 +28,16 @@ struct Subscription<'a> {
     last_resumption: Option<&'a Operation>,
     /// The last delivered sequence number of each conversation, and its event.
     last_events: FxHashMap<ConversationKey, (u64, &'a Operation)>,
+    /// The last sequence number of each conversation that was reported as omitted.
+    last_omissions: FxHashMap<ConversationKey, u64>,
+}
+
+impl Subscription<'_> {
+    /// Returns the last entry of `conversation` that was delivered or reported as omitted.
+    fn get_last_sequence(&self, conversation: ConversationKey) -> Option<u64> {
+        let delivered = self.last_events.get(&conversation).map(|(sequence, _)| *sequence);
+        delivered.max(self.last_omissions.get(&conversation).copied())
+    }
 }
 
 struct DeliveryCheck<'a> {
@@ -50,9 +61,13 @@ pub(super) fn check_delivery(
     for operation in &history.operations {
         match (operation.call, &operation.reply) {
             (Call::Subscribe, Reply::Done) => {
-                let last_events = FxHashMap::default();
-                let subscription =
-                    Subscription { opening: operation, last_resumption: None, last_events };
+                let (last_events, last_omissions) = Default::default();
+                let subscription = Subscription {
+                    opening: operation,
+                    last_resumption: None,
+                    last_events,
+                    last_omissions,
+                };
                 subscriptions.insert(operation.device, subscription);
             }
             (Call::ResumeStream, _) => {
@@ -64,6 +79,14 @@ pub(super) fn check_delivery(
                 if let Some(subscription) = subscriptions.get_mut(&operation.device) {
                     let sequence = entry.sequence;
                     check.check_event(subscription, conversation, sequence, operation, findings);
+                }
+            }
+            (_, &Reply::GapEvent { conversation, after, before }) => {
+                if let Some(subscription) = subscriptions.get_mut(&operation.device) {
+                    check.check_predecessor(subscription, conversation, after, operation, findings);
+                    let last_omission =
+                        subscription.last_omissions.entry(conversation).or_default();
+                    *last_omission = before.saturating_sub(1).max(*last_omission);
                 }
             }
             (Call::Unsubscribe, _) => {
@@ -105,30 +128,25 @@ impl DeliveryCheck<'_> {
         findings: &mut Findings,
     ) {
         let key = StreamKey::Conversation(conversation);
-        let find_live_entry = |sequence| {
-            let entry = self.streams.get(key).get_entry(sequence)?;
-            let timing = self.history.global_timing;
-            timing.is_before(subscription.opening.end, entry.sent_at).then_some(entry)
-        };
-        let predecessor = sequence.saturating_sub(1);
-        let (has_gap, previous) = match subscription.last_events.get(&conversation) {
-            Some(&(last_sequence, previous)) if sequence <= last_sequence => {
-                let description = format_args!("{key} delivered #{sequence} again or out of order");
-                let operations = [previous, event];
-                findings.violations.push(
-                    ViolationKind::DuplicateDelivery,
-                    &operations,
-                    description,
-                );
-                return;
-            }
-            Some(&(last_sequence, previous)) => (last_sequence != predecessor, previous),
-            None => (find_live_entry(predecessor).is_some(), subscription.opening),
-        };
-        if has_gap && self.relations.has_full_view(event.account, key) {
-            let description = format_args!("{key} did not deliver #{predecessor}");
-            findings.violations.push(ViolationKind::DeliveryGap, &[previous, event], description);
+        let find_live_entry = |sequence| self.find_live_entry(subscription, key, sequence);
+        if let Some(&(last_sequence, previous)) = subscription.last_events.get(&conversation)
+            && sequence <= last_sequence
+        {
+            let description = format_args!("{key} delivered #{sequence} again or out of order");
+            findings.violations.push(
+                ViolationKind::DuplicateDelivery,
+                &[previous, event],
+                description,
+            );
+            return;
         }
+        self.check_predecessor(
+            subscription,
+            conversation,
+            sequence.saturating_sub(1),
+            event,
+            findings,
+        );
         if let Some(acknowledged_at) = find_live_entry(sequence).and_then(|it| it.acknowledged_at) {
             let resumption = subscription.last_resumption.filter(|it| it.end > acknowledged_at);
             let due_since = resumption.map_or(acknowledged_at, |it| it.end);
@@ -154,6 +172,42 @@ impl DeliveryCheck<'_> {
         subscription.last_events.insert(conversation, (sequence, event));
     }
 
+    /// Returns the entry `sequence`, if it was sent after the stream had opened.
+    fn find_live_entry(
+        &self,
+        subscription: &Subscription<'_>,
+        key: StreamKey,
+        sequence: u64,
+    ) -> Option<&StoredEntry> {
+        let entry = self.streams.get(key).get_entry(sequence)?;
+        self.history
+            .global_timing
+            .is_before(subscription.opening.end, entry.sent_at)
+            .then_some(entry)
+    }
+
+    /// Checks that the stream has delivered `predecessor`, which `event` follows, or has reported its omission.
+    fn check_predecessor(
+        &self,
+        subscription: &Subscription<'_>,
+        conversation: ConversationKey,
+        predecessor: u64,
+        event: &Operation,
+        findings: &mut Findings,
+    ) {
+        let key = StreamKey::Conversation(conversation);
+        let has_gap = match subscription.get_last_sequence(conversation) {
+            Some(last_sequence) => last_sequence < predecessor,
+            None => self.find_live_entry(subscription, key, predecessor).is_some(),
+        };
+        if has_gap && self.relations.has_full_view(event.account, key) {
+            let previous =
+                subscription.last_events.get(&conversation).map_or(subscription.opening, |it| it.1);
+            let description = format_args!("{key} did not deliver #{predecessor}");
+            findings.violations.push(ViolationKind::DeliveryGap, &[previous, event], description);
+        }
+    }
+
     /// Checks that no message of `conversation` was overdue when the stream was closed.
     fn check_undelivered(
         &self,
@@ -163,8 +217,8 @@ impl DeliveryCheck<'_> {
         violations: &mut Violations,
     ) {
         let (key, timing) = (StreamKey::Conversation(conversation), self.history.global_timing);
-        let Subscription { opening, last_resumption, last_events } = subscription;
-        let last_sequence = last_events.get(&conversation).map_or(0, |(sequence, _)| *sequence);
+        let Subscription { opening, last_resumption, .. } = subscription;
+        let last_sequence = subscription.get_last_sequence(conversation).unwrap_or(0);
         let mut undelivered = self.streams.get(key).list_acknowledged_after(last_sequence);
         if let Some((sequence, _, acknowledged_at)) =
             undelivered.find(|(_, entry, _)| timing.is_before(opening.end, entry.sent_at))

@@ -5,7 +5,7 @@ use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use super::{AccountHistory, END_OF_TIME, Relations, Streams};
-use crate::{Call, FeedPosition, Operation, Relation, Reply, StreamKey, ViolationKind};
+use crate::{AppendKind, Call, FeedPosition, Operation, Relation, Reply, StreamKey, ViolationKind};
 
 /// The `due_at` of a post that was in the feed before the first operation.
 pub(super) const IMPORT_TIME: Timestamp = Timestamp(0);
@@ -172,7 +172,7 @@ impl<'a> FeedExpectations<'a> {
         let follow_end = self.find_follow_end(key.author, sent_at);
         let is_imported = u64::from(key.sequence) <= stream.get_imported_count();
         let acknowledged_at = entry
-            .filter(|entry| !entry.is_reply && follow_end.is_some())
+            .filter(|entry| entry.kind != AppendKind::Reply && follow_end.is_some())
             .and_then(|entry| entry.acknowledged_at);
 
         let own_allowance = own_timing.0.clock_allowance;

@@ -6,12 +6,14 @@ use std::fmt;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use zimra_protocol::api::PeerPositions;
 use zimra_protocol::{ConversationKey, ErrorCode};
 
 use super::pages::list_absent_ranges;
 use super::{AccountHistory, Relations, Streams};
 use crate::{
-    Call, Content, ConversationRow, Operation, Reply, StreamKey, ViolationKind, Violations,
+    AppendKind, Call, Content, ConversationRow, Operation, Reply, StreamKey, ViolationKind,
+    Violations,
 };
 
 /// What an account knows, each fact with the operation that established it.
@@ -21,6 +23,8 @@ struct Knowledge<'a> {
     /// The highest known sequence number of each stream, among those that lists must show.
     last_sequences: BTreeMap<StreamKey, (u64, &'a Operation)>,
     read_positions: FxHashMap<ConversationKey, (u64, &'a Operation)>,
+    /// The delivery position of each conversation's peer, and then its read position.
+    peer_positions: FxHashMap<ConversationKey, [(u64, &'a Operation); 2]>,
     deletions: FxHashMap<(StreamKey, u64), &'a Operation>,
 }
 
@@ -35,6 +39,7 @@ pub(super) fn check_monotonic_reads(
         relations,
         last_sequences: BTreeMap::new(),
         read_positions: FxHashMap::default(),
+        peer_positions: FxHashMap::default(),
         deletions: FxHashMap::default(),
     };
     let mut by_end: Vec<_> = history.operations.iter().collect();
@@ -56,11 +61,21 @@ pub(super) fn check_monotonic_reads(
 impl<'a> Knowledge<'a> {
     fn add_operation(&mut self, operation: &'a Operation) {
         match (operation.call, &operation.reply) {
-            (Call::Append { stream, is_reply: false, .. }, Reply::Appended { entry, .. }) => {
+            (Call::Append { stream, kind, .. }, Reply::Appended { entry, .. })
+                if kind != AppendKind::Reply =>
+            {
                 self.raise_last_sequence(stream, entry.sequence, operation);
+                let read_sequence = match kind {
+                    AppendKind::Plain => entry.sequence,
+                    AppendKind::Queued(sequence) => sequence.min(entry.sequence),
+                    _ => 0,
+                };
                 if let StreamKey::Conversation(conversation) = stream {
-                    self.raise_read_position(conversation, entry.sequence, operation);
+                    self.raise_read_position(conversation, read_sequence, operation);
                 }
+            }
+            (_, &Reply::PositionEvent { conversation, positions }) => {
+                self.raise_peer_positions(conversation, positions, operation);
             }
             (Call::Delete { stream, sequence }, Reply::Done) => {
                 self.deletions.insert((stream, sequence), operation);
@@ -90,6 +105,7 @@ impl<'a> Knowledge<'a> {
                     let stream = StreamKey::Conversation(row.conversation);
                     self.raise_last_sequence(stream, row.last_sequence, operation);
                     self.raise_read_position(row.conversation, row.read_sequence, operation);
+                    self.raise_peer_positions(row.conversation, row.peer_positions, operation);
                 }
             }
             (_, Reply::Feed { .. }) => return,
@@ -116,6 +132,31 @@ impl<'a> Knowledge<'a> {
         raise_bound(self.read_positions.entry(key).or_insert((sequence, source)), sequence, source);
     }
 
+    fn raise_peer_positions(
+        &mut self,
+        key: ConversationKey,
+        positions: PeerPositions,
+        source: &'a Operation,
+    ) {
+        if positions != PeerPositions::default() {
+            let [delivered, read] = self.peer_positions.entry(key).or_insert([(0, source); 2]);
+            raise_bound(delivered, positions.delivered_sequence, source);
+            raise_bound(read, positions.read_sequence, source);
+        }
+    }
+
+    /// Returns the operation that showed that the entry `sequence` is deleted, or the message that it edits.
+    fn find_deletion(&self, stream: StreamKey, sequence: u64) -> Option<&'a Operation> {
+        let deletion = self.deletions.get(&(stream, sequence)).or_else(|| {
+            let AppendKind::Edit(target) = self.streams.get(stream).get_entry(sequence)?.kind
+            else {
+                return None;
+            };
+            self.deletions.get(&(stream, target))
+        });
+        deletion.copied()
+    }
+
     fn check_read(&self, read: &Operation, violations: &mut Violations) {
         if let Some((stream, absent_ranges)) = list_absent_ranges(read) {
             for range in absent_ranges {
@@ -131,7 +172,7 @@ impl<'a> Knowledge<'a> {
         if !self.deletions.is_empty() {
             read.visit_entries(|stream, entry| {
                 if entry.content != Content::Deleted
-                    && let Some(source) = self.deletions.get(&(stream, entry.sequence))
+                    && let Some(source) = self.find_deletion(stream, entry.sequence)
                 {
                     let description = format_args!("{entry} of {stream} had been deleted");
                     report_regression(source, read, description, violations);
@@ -159,6 +200,17 @@ impl<'a> Knowledge<'a> {
         let stream = StreamKey::Conversation(row.conversation);
         let absent_range = row.last_sequence.saturating_add(1)..u64::MAX;
         self.check_absent_range(stream, absent_range, read, violations);
+        let PeerPositions { delivered_sequence, read_sequence } = row.peer_positions;
+        let known_positions = self.peer_positions.get(&row.conversation).into_iter().flatten();
+        for (&(known, source), position) in known_positions.zip([delivered_sequence, read_sequence])
+        {
+            if position < known {
+                let description = format_args!(
+                    "a position of the peer in {stream} fell from {known} to {position}"
+                );
+                report_regression(source, read, description, violations);
+            }
+        }
         if let Some(&(position, source)) = self.read_positions.get(&row.conversation)
             && row.read_sequence < position
         {

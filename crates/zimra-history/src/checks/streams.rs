@@ -16,8 +16,8 @@ use zimra_protocol::{AccountKey, CellId, LeaseNumber, Timestamp};
 use super::{Leases, Timing};
 use crate::display::{format_account, format_time};
 use crate::{
-    Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Partition, Reply, Statistics,
-    StreamKey, ViolationKind, Violations,
+    AppendKind, Call, Content, Digest, Entry, Findings, Fingerprint, Operation, Partition, Reply,
+    Statistics, StreamKey, ViolationKind, Violations,
 };
 
 /// One attempt to append, or after [`Streams::index_writes`] all attempts with one key and text.
@@ -25,7 +25,7 @@ struct Write {
     digest: Digest,
     writer: AccountKey,
     key: Fingerprint,
-    is_reply: bool,
+    kind: AppendKind,
     is_refused: bool,
     sent_at: Timestamp,
     acknowledged_at: Option<Timestamp>,
@@ -38,7 +38,7 @@ pub(super) struct StoredEntry {
     content: Content,
     /// The writer, or for a group change the first account found to have read it.
     pub(super) account: AccountKey,
-    pub(super) is_reply: bool,
+    pub(super) kind: AppendKind,
     /// A time before the entry was stored.
     pub(super) sent_at: Timestamp,
     /// The earliest time at which a client knew the entry's sequence number.
@@ -71,6 +71,8 @@ pub(super) struct Stream {
     entries: BTreeMap<u64, StoredEntry>,
     /// The start of the first request to delete each sequence number that was not refused.
     deletions: BTreeMap<u64, Timestamp>,
+    /// Whether a deletion may have erased an edit whose sequence number no client was told.
+    has_unnumbered_erasure: bool,
 }
 
 static EMPTY_STREAM: Stream = Stream {
@@ -79,6 +81,7 @@ static EMPTY_STREAM: Stream = Stream {
     writes: Vec::new(),
     entries: BTreeMap::new(),
     deletions: BTreeMap::new(),
+    has_unnumbered_erasure: false,
 };
 
 #[derive(Default)]
@@ -135,12 +138,12 @@ impl Streams {
 
     pub(crate) fn add_operation(&mut self, operation: &Operation, violations: &mut Violations) {
         match operation.call {
-            Call::Append { stream, key, digest, is_reply, .. } => {
+            Call::Append { stream, key, digest, kind, .. } => {
                 let mut write = Write {
                     digest,
                     writer: operation.account,
                     key,
-                    is_reply,
+                    kind,
                     is_refused: operation.reply.is_refusal(),
                     sent_at: operation.start,
                     acknowledged_at: None,
@@ -176,6 +179,7 @@ impl Streams {
         for (&key, stream) in &mut self.0 {
             stream.merge_retries(key, &mut findings.violations);
             stream.store_acknowledged_writes(key, partition, findings);
+            stream.add_edit_deletions();
             for write in &stream.writes {
                 if let Some((cell, lease_number)) = write.lease {
                     leases.add_write(cell, lease_number, write.sent_at);
@@ -261,6 +265,18 @@ impl Stream {
         *earliest = requested_at.min(*earliest);
     }
 
+    /// Lets each edit be deleted from the time at which its message may be.
+    fn add_edit_deletions(&mut self) {
+        for write in self.writes.iter().filter(|it| !it.is_refused) {
+            let AppendKind::Edit(target) = write.kind else { continue };
+            match (self.get_deletion_time(target), write.sequence) {
+                (Some(time), Some(sequence)) => _ = self.deletions.insert(sequence, time),
+                (Some(_), None) => self.has_unnumbered_erasure = true,
+                (None, _) => {}
+            }
+        }
+    }
+
     fn merge_retries(&mut self, key: StreamKey, violations: &mut Violations) {
         // Within one key, the attempt that was acknowledged first comes first and absorbs the others.
         self.writes.sort_by_key(|write| {
@@ -313,16 +329,10 @@ impl Stream {
                 findings.violations.push(ViolationKind::DivergentOrder, &[], description);
                 continue;
             }
-            let Write { writer: account, is_reply, sent_at, acknowledged_at, .. } = *write;
+            let Write { writer: account, kind, sent_at, acknowledged_at, .. } = *write;
             let observed_at_us = observed_at.0.into();
-            let entry = StoredEntry {
-                content,
-                account,
-                is_reply,
-                sent_at,
-                observed_at_us,
-                acknowledged_at,
-            };
+            let entry =
+                StoredEntry { content, account, kind, sent_at, observed_at_us, acknowledged_at };
             self.entries.insert(sequence, entry);
         }
     }
@@ -331,7 +341,12 @@ impl Stream {
     /// or contradicts the stream.
     pub(super) fn observe_known_entry(&self, entry: Entry, read: &Operation) -> bool {
         if entry.content == Content::Deleted {
-            return self.get_deletion_time(entry.sequence).is_some();
+            let is_unnumbered = || {
+                self.get_imported(entry.sequence).is_none()
+                    && self.get_entry(entry.sequence).is_none_or(|it| it.acknowledged_at.is_none())
+            };
+            return self.get_deletion_time(entry.sequence).is_some()
+                || (self.has_unnumbered_erasure && is_unnumbered());
         }
         match (self.get_imported(entry.sequence), self.get_entry(entry.sequence)) {
             (Some(content), _) if content == entry.content => {
@@ -399,7 +414,7 @@ impl Stream {
         let mut stored = StoredEntry {
             content,
             account: read.account,
-            is_reply: false,
+            kind: AppendKind::Plain,
             sent_at: Timestamp(0),
             observed_at_us: read.end.0.into(),
             acknowledged_at: None,
@@ -414,7 +429,7 @@ impl Stream {
             // Writes of one text are indistinguishable, so only the earliest start is certain.
             stored.sent_at = writes[0].sent_at;
             stored.account = writes[index].writer;
-            stored.is_reply = writes[index].is_reply;
+            stored.kind = writes[index].kind;
         }
         self.entries.insert(sequence, stored);
         Ok(())

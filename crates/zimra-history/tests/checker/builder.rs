@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use zimra_history::{
-    Call, CheckOptions, Checker, Content, Digest, Entry, Findings, Fingerprint, Operation,
-    PartialFindings, Partition, Partitioning, Record, Reply, Statistics, StreamKey, ViolationKind,
+    AppendKind, Call, CheckOptions, Checker, Content, Digest, Entry, Findings, Fingerprint,
+    Operation, PartialFindings, Partition, Partitioning, Record, Reply, Statistics, StreamKey,
+    ViolationKind,
 };
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
@@ -28,7 +29,7 @@ pub(crate) fn create_entry(sequence: u64, text: u32) -> Entry {
 
 pub(crate) fn create_append(stream: StreamKey, key: u32, text: u32) -> Call {
     let (key, digest) = (create_fingerprint(key), create_digest(text));
-    Call::Append { stream, key, digest, is_reply: false, attachment: None }
+    Call::Append { stream, key, digest, kind: AppendKind::Plain, attachment: None }
 }
 
 #[derive(Clone, Default)]

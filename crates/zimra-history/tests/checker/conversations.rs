@@ -32,6 +32,7 @@ impl History {
     /// Lists Bob's conversations, given as pairs of last sequence number and read position.
     fn list_conversations(&mut self, rows: &[(u64, u64)]) -> &mut Operation {
         let create_row = |&(last_sequence, read_sequence)| ConversationRow {
+            peer_positions: Default::default(),
             conversation: CONVERSATION,
             last_sequence,
             read_sequence,

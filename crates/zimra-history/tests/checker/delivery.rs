@@ -103,8 +103,13 @@ fn settled_list_tells_a_late_message_from_a_lost_one() {
         history.push(BOB, Call::Unsubscribe, Reply::Done);
         history.push(BOB, Call::StartSettledReads, Reply::Done);
         let (conversation, last_entry) = (CONVERSATION, None);
-        let rows =
-            vec![ConversationRow { conversation, last_sequence, read_sequence: 0, last_entry }];
+        let rows = vec![ConversationRow {
+            conversation,
+            last_sequence,
+            read_sequence: 0,
+            peer_positions: Default::default(),
+            last_entry,
+        }];
         let reply = Reply::Conversations { rows, has_more: false };
         history.push(BOB, Call::ListConversations { is_first_page: true }, reply);
         history.assert_violations(&[expected]);

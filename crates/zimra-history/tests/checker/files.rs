@@ -14,7 +14,13 @@ fn send_file() -> History {
     let (mut history, [file, content]) = (History::default(), [1, 2].map(create_fingerprint));
     history.push(ALICE, Call::DeclareFile { content }, Reply::File(file));
     let (key, digest, attachment) = (file, create_digest(1), Some(file));
-    let call = Call::Append { stream: MESSAGES, key, digest, is_reply: false, attachment };
+    let call = Call::Append {
+        stream: MESSAGES,
+        key,
+        digest,
+        kind: zimra_history::AppendKind::Plain,
+        attachment,
+    };
     history.push(ALICE, call, Reply::Appended { entry: create_entry(1, 1), receipt: None });
     history
 }

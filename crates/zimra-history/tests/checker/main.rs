@@ -1,5 +1,6 @@
 //! Small histories in which each check fires, and similar legal ones in which none does.
 
+mod annotations;
 mod builder;
 mod conversations;
 mod delivery;

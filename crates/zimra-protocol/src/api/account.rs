@@ -31,11 +31,15 @@ pub enum AccountRequest {
     ChangePassword { current_password: Password, password: Password },
     /// Deletes the caller's account for good. Returns `Done`, also for a repeat by the same session.
     DeleteAccount { password: Password },
+    /// Returns the caller's `Settings`.
+    GetSettings,
+    /// Changes the given settings. Returns all `Settings`.
+    UpdateSettings { share_read_position: Option<bool> },
 }
 
 declare_writes! {
     AccountRequest {
-        reads: ListSessions, GetProfile, LookUpHandle;
+        reads: GetSettings, ListSessions, GetProfile, LookUpHandle;
         SignUp { handle, password: _, latitude, longitude, source: _ } =>
             ([0_u8, 0], handle, latitude, longitude),
         SignIn { handle, password: _, source: _ } => ([0_u8, 1], handle),
@@ -43,6 +47,7 @@ declare_writes! {
         UpdateProfile { display_name, bio } => ([0_u8, 6], display_name, bio),
         ChangePassword { current_password: _, password: _ } => "password",
         DeleteAccount { password: _ } => "deletion",
+        UpdateSettings { share_read_position } => ("settings", share_read_position),
     }
 }
 
@@ -63,6 +68,13 @@ pub struct Credentials {
     pub account_id: AccountId,
     /// The new session's token, which contains its id.
     pub token: Token,
+}
+
+/// What an account has chosen for all of its devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whether peers learn how far the account has read. They learn of deliveries regardless.
+    pub share_read_position: bool,
 }
 
 /// One signed-in device.

@@ -33,6 +33,13 @@ pub enum ConversationRequest {
     AddMember { conversation_id: ConversationId, account_id: AccountId, role: Option<Role> },
     /// Removes a member from a group. Returns `Done`.
     RemoveMember { conversation_id: ConversationId, account_id: AccountId },
+    /// Appends a new text for one of the caller's messages. Returns the `Message` of the edit.
+    EditMessage { conversation_id: ConversationId, sequence: u64, text: String },
+    /// Appends the caller's reaction to a message, or its removal. Returns the `Message` of that record.
+    SetReaction { conversation_id: ConversationId, sequence: u64, emoji: Option<String> },
+    /// Raises the caller's positions in several conversations, and shares them with the peers of direct
+    /// ones. Returns `Done`.
+    SetPositions { items: Vec<PositionUpdate> },
 }
 
 declare_writes! {
@@ -52,6 +59,11 @@ declare_writes! {
         AddMember { conversation_id, account_id, role } =>
             ([2_u8, 8], conversation_id, account_id, role),
         RemoveMember { conversation_id, account_id } => ([2_u8, 9], conversation_id, account_id),
+        EditMessage { conversation_id, sequence, text } =>
+            ("edit", conversation_id, sequence, text),
+        SetReaction { conversation_id, sequence, emoji } =>
+            ("reaction", conversation_id, sequence, emoji),
+        SetPositions { items } => ("positions", items),
     }
 }
 
@@ -72,6 +84,26 @@ impl SendOptions {
     pub fn into_field(self) -> Option<Box<Self>> {
         (self != Self::default()).then(|| Box::new(self))
     }
+}
+
+/// How far an account has received and read one conversation. A lower value than before changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionUpdate<Conversation = ConversationId> {
+    /// The conversation.
+    pub conversation_id: Conversation,
+    /// The last record that a device has received, or 0.
+    pub delivered_sequence: u64,
+    /// The last record that the account has read, or 0. It counts as delivered too.
+    pub read_sequence: u64,
+}
+
+/// The positions that the other member of a direct conversation has shared. Both only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerPositions {
+    /// The last record that one of the peer's devices has received, or 0.
+    pub delivered_sequence: u64,
+    /// The last record that the peer has read, or 0.
+    pub read_sequence: u64,
 }
 
 /// Which messages a page holds.
@@ -126,7 +158,7 @@ pub struct Conversation {
     pub conversation_id: ConversationId,
     /// The peer or title.
     pub kind: ConversationKind,
-    /// The message numbered `last_sequence`.
+    /// The last record up to `last_sequence` that is no edit or reaction.
     pub last_message: Option<Message>,
     /// The highest sequence number that the member can read, or 0.
     pub last_sequence: u64,
@@ -134,6 +166,8 @@ pub struct Conversation {
     pub read_sequence: u64,
     /// The number of others' messages after the read position that are not deleted.
     pub unread_count: u64,
+    /// They are 0 in a group.
+    pub peer_positions: PeerPositions,
     /// The members. Lists omit them.
     pub members: Option<Vec<Member>>,
 }
@@ -162,8 +196,63 @@ pub struct Message {
 pub struct MessageDetails {
     /// The files of the message.
     pub attachments: Vec<Attachment>,
+    /// The latest edit. Only a page of messages and a conversation's `last_message` have it.
+    pub edit: Option<Edit>,
+    /// The latest reaction of each account, oldest first. Only a page of messages has them.
+    pub reactions: Vec<Reaction>,
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
+}
+
+/// The current text of an edited message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// The record of the edit.
+    pub sequence: u64,
+    /// The new text.
+    pub text: String,
+    /// The time of the edit.
+    pub created_at: Timestamp,
+}
+
+/// An account's current reaction to a message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reaction {
+    /// The record of the reaction.
+    pub sequence: u64,
+    /// The account that reacted.
+    pub account_id: AccountId,
+    /// The emoji.
+    pub emoji: String,
+}
+
+impl Message {
+    /// Updates the details with `annotation`, if that is an edit of this message or a reaction to it.
+    /// Annotations must be applied in the order of their numbers.
+    pub fn apply_annotation(&mut self, annotation: &Self) {
+        let Self { sequence, sender_id: account_id, created_at, ref content, .. } = *annotation;
+        if content.get_target() != Some(self.sequence)
+            || !matches!(self.content, MessageContent::Text(_))
+        {
+            return;
+        }
+        let details = self.details.get_or_insert_default();
+        match content.clone() {
+            MessageContent::Edit { text, .. } => {
+                details.edit = Some(Edit { sequence, text, created_at })
+            }
+            MessageContent::Reaction { emoji, .. } => {
+                details.reactions.retain(|it| it.account_id != account_id);
+                details.reactions.extend(emoji.map(|emoji| Reaction {
+                    sequence,
+                    account_id,
+                    emoji,
+                }));
+            }
+            _ => {}
+        }
+        self.details.take_if(|it| **it == MessageDetails::default());
+    }
 }
 
 /// The content of a record. Satellites store it with account keys in place of ids.
@@ -182,6 +271,24 @@ pub enum MessageContent<Account = AccountId> {
     RoleChanged { account: Account, role: Role },
     /// The group's title changed.
     TitleChanged(String),
+    /// A new text for the sender's message `target_sequence`.
+    Edit { target_sequence: u64, text: String },
+    /// It replaces the sender's reaction to the message `target_sequence`, or without `emoji` removes it.
+    Reaction { target_sequence: u64, emoji: Option<String> },
+    /// The tombstone of an edit or reaction.
+    DeletedAnnotation,
+}
+
+impl<Account> MessageContent<Account> {
+    /// Returns the message to which an edit or reaction refers.
+    pub fn get_target(&self) -> Option<u64> {
+        match *self {
+            Self::Edit { target_sequence, .. } | Self::Reaction { target_sequence, .. } => {
+                Some(target_sequence)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// One event of an account's stream.
@@ -218,13 +325,15 @@ pub enum EventBody {
     /// The account's read position rose, on any of its devices. Sending a message also raises it
     /// to that message, which may have no such event.
     Read { conversation_id: ConversationId, sequence: u64 },
-    /// The account joined a conversation, or the message `deleted_sequence` was deleted.
+    /// The account joined a conversation, or the record `deleted_sequence` was deleted.
     Conversation { conversation_id: ConversationId, deleted_sequence: Option<u64> },
     /// A stream with a backlog limit omits the records between `after` and `before`. A resumed
     /// stream may report some of them again.
     Gap { conversation_id: ConversationId, after: u64, before: u64 },
     /// A stream with a backlog limit has delivered its backlog, and omits nothing from here on.
     CaughtUp,
+    /// The other member of a direct conversation has received or read more of it.
+    PeerPosition { conversation_id: ConversationId, positions: PeerPositions },
 }
 
 impl EventBody {
@@ -234,7 +343,8 @@ impl EventBody {
             Self::Message(Message { conversation_id, .. })
             | Self::Read { conversation_id, .. }
             | Self::Conversation { conversation_id, .. }
-            | Self::Gap { conversation_id, .. } => Some(conversation_id),
+            | Self::Gap { conversation_id, .. }
+            | Self::PeerPosition { conversation_id, .. } => Some(conversation_id),
             Self::CaughtUp => None,
         }
     }

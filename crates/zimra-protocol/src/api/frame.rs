@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
     FeedPage, FileBytes, Media, MediaRequest, Message, Page, Post, PostRequest, Profile, Receipt,
-    SessionInfo, SyncPage, Upload,
+    SessionInfo, Settings, SyncPage, Upload,
 };
 use crate::codec::Encoded;
 use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
@@ -170,6 +170,7 @@ pub enum Response {
     Done,
     Credentials(Credentials),
     Sessions(Vec<SessionInfo>),
+    Settings(Settings),
     Profile(Profile),
     Accounts(Page<AccountSummary>),
     Post(Encoded<Post>, Option<Receipt>),

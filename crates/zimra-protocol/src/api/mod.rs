@@ -13,10 +13,13 @@ mod post;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use account::{AccountRequest, AccountSummary, Credentials, Password, Profile, SessionInfo};
+pub use account::{
+    AccountRequest, AccountSummary, Credentials, Password, Profile, SessionInfo, Settings,
+};
 pub use conversation::{
-    Conversation, ConversationKind, ConversationRequest, Event, EventBody, Member, Message,
-    MessageContent, MessageDetails, MessageRange, Role, SendOptions,
+    Conversation, ConversationKind, ConversationRequest, Edit, Event, EventBody, Member, Message,
+    MessageContent, MessageDetails, MessageRange, PeerPositions, PositionUpdate, Reaction, Role,
+    SendOptions,
 };
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
 pub use media::{

@@ -7,6 +7,7 @@ mod passwords;
 mod profiles;
 mod rate_limiter;
 mod sessions;
+mod settings;
 mod sign_up_limit;
 #[cfg(test)]
 mod tests;
@@ -136,6 +137,10 @@ pub(crate) async fn handle_request(
             let caller = admit_session()?.account;
             let account = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
             profiles::get_profile(service, caller, account).await.map(Response::Profile)
+        }
+        AccountRequest::GetSettings => settings::get_settings(service, admit_session()?.account),
+        &AccountRequest::UpdateSettings { share_read_position } => {
+            execute_write::<settings::SettingsUpdate>(service, request, share_read_position).await
         }
         AccountRequest::LookUpHandle { handle } => {
             let caller = admit_session()?.account;

@@ -19,7 +19,8 @@ use zimra_social::{Command, TypedRequest};
 
 use super::Membership;
 use super::intents::resolve_own_sends;
-use super::messages::build_message;
+use super::messages::build_messages;
+use super::page_context::Context;
 use super::pages::{PageQuery, read_page};
 use super::recounts::{create_recount_error, recount_rows};
 use crate::Service;
@@ -165,7 +166,11 @@ pub(super) async fn get_conversation(membership: Membership<'_>) -> Result<Respo
 pub(super) async fn read_conversation(membership: Membership<'_>) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;
     let query = PageQuery::new(conversation, MessageRange::Newest, 1);
-    let mut page = read_page(membership, PageQuery { includes_members: true, ..query }).await?;
+    let mut page = read_page(
+        membership,
+        PageQuery { includes_members: true, context: Context::ShownRecords, ..query },
+    )
+    .await?;
     let mut members = page.members.take().unwrap_or_default();
     members.sort_by_key(|(account, _)| account.cell != conversation.get_home_cell());
     let (accounts, roles): (Vec<_>, Vec<_>) = members.into_iter().unzip();
@@ -203,24 +208,25 @@ pub(super) async fn get_read_state(
     let GetReadState { reader, conversation } = *call;
     crate::clock::commit_current_rules(service, reader.cell).await?;
     recount_rows(service, reader, vec![conversation]).await?;
-    let inboxes = &service.host.read_cell(reader.cell)?.messaging.inboxes;
+    let messaging = &service.host.read_cell(reader.cell)?.messaging;
+    let inboxes = &messaging.inboxes;
     if inboxes.get_recount(reader, conversation).is_some() {
         return Err(create_recount_error());
     }
     let row = inboxes.get_row(reader, conversation);
-    Ok(row.map(|row| inboxes.get_read_state(reader, row)).unwrap_or_default())
+    Ok(row.map(|row| messaging.get_read_state(reader, row)).unwrap_or_default())
 }
 
 pub(super) fn build_conversation(
     membership: Membership<'_>,
-    Summary { title, last_record }: Summary,
+    Summary { title, last_sequence, shown_records }: Summary,
     peer: Option<AccountSummary>,
     read_state: &ReadState,
 ) -> Result<Conversation, Error> {
-    let last_record = last_record.as_ref();
-    let last_sequence = last_record.map_or(0, |(sequence, _)| *sequence);
     // `read_state` may be older than the deletion of the last message.
-    let excluded_count = u64::from(last_record.is_some_and(|(_, it)| !is_live_message(it)));
+    let last_counted = shown_records
+        .first()
+        .map_or(0, |(sequence, it)| sequence - u64::from(!is_live_message(it)));
     let cipher = &membership.service.shared.cipher;
     Ok(Conversation {
         conversation_id: cipher.encrypt_conversation(membership.conversation),
@@ -228,12 +234,11 @@ pub(super) fn build_conversation(
             Some(peer) => ConversationKind::Direct { peer },
             None => ConversationKind::Group { title: title.as_deref().unwrap_or("").into() },
         },
-        last_message: last_record
-            .map(|(sequence, record)| build_message(membership, *sequence, record))
-            .transpose()?,
+        last_message: build_messages(membership, &shown_records)?.into_iter().next(),
         last_sequence,
         read_sequence: read_state.read_sequence.min(last_sequence),
-        unread_count: read_state.count_unread(last_sequence - excluded_count),
+        unread_count: read_state.count_unread(last_counted),
+        peer_positions: read_state.peer_positions,
         members: None,
     })
 }
@@ -256,17 +261,23 @@ impl<'a> WriteOperation<'a> for ReadPositionUpdate<'a> {
 
     async fn apply_write(self, _: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Self(membership @ Membership { service, caller, conversation }, sequence) = self;
-        if get_row(membership)?.is_none_or(|row| row.progress.last_sequence < sequence) {
-            // The notice of `sequence` may be in flight. The command stores the refusal of a non-member.
-            let page =
-                read_page(membership, PageQuery::new(conversation, MessageRange::Newest, 0)).await;
-            if let Some(error) = page.err().filter(|error| error.code != ErrorCode::NotFound) {
-                return Err(error);
-            }
-        }
+        update_row(membership, sequence).await?;
         let command =
             MarkRead { index: caller.index, conversation, sequence, write: id.get_fingerprint() };
         service.propose_write(&id, command).await.map(|_| Response::Done)
+    }
+}
+
+/// Asks the conversation's cell if the caller's row lacks `sequence`, whose notice may be in flight.
+pub(super) async fn update_row(membership: Membership<'_>, sequence: u64) -> Result<(), Error> {
+    if get_row(membership)?.is_some_and(|row| row.progress.last_sequence >= sequence) {
+        return Ok(());
+    }
+    let query = PageQuery::new(membership.conversation, MessageRange::Newest, 0);
+    match Box::pin(read_page(membership, query)).await {
+        // The write's command stores the refusal of a non-member.
+        Err(error) if error.code != ErrorCode::NotFound => Err(error),
+        _ => Ok(()),
     }
 }
 

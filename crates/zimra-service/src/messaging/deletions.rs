@@ -6,10 +6,11 @@ use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::Command;
 use zimra_social::messaging::{
-    Content, EraseMessage, RequireMessage, decode_content, require_message,
+    Content, EraseMessage, EraseWithEdits, RequireMessage, decode_content, require_message,
 };
 use zimra_social::streams::{ResultKind, StreamKey};
 
+use super::annotations::read_message;
 use super::message_parts::list_attachments;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
@@ -79,8 +80,10 @@ pub(super) async fn erase_message(
         sequence <= service.host.read_cell(cell)?.streams.get_archived_sequence(stream);
     let query = id.to_query(service);
     let search = service.complete_query(query.clone().filter(|_| is_archived));
-    let (record, completed_query) = join(service.read_record(stream, sequence), search).await;
-    let record = record?.ok_or(ErrorCode::NotFound)?;
+    let (message, completed_query) =
+        join(read_message(service, conversation, sequence, true), search).await;
+    let (record, edits) = message?;
+    let record = record.ok_or(ErrorCode::NotFound)?;
     // The sender and kind of a record never change.
     let refuse_deletion = |detail| Err(Error::new(ErrorCode::Forbidden, detail).into_final());
     if record.sender != caller {
@@ -97,7 +100,8 @@ pub(super) async fn erase_message(
         Content::Text(_) => {
             admit_deletion(service, conversation, sequence)?;
             let now = service.host.get_time().wall;
-            let command = EraseMessage { conversation, sequence, now };
+            let command =
+                EraseWithEdits { erase: EraseMessage { conversation, sequence, now }, edits };
             service.check_target_capacity(id)?;
             let erasure = service.propose_with_query(cell, completed_query?.or(query), command);
             let attachments = list_attachments(parts);
@@ -110,7 +114,7 @@ pub(super) async fn erase_message(
                 erasure.await.map_err(Error::into_unknown_outcome)?;
             }
         }
-        _ => return refuse_deletion("a change to a group cannot be deleted"),
+        _ => return refuse_deletion("only a message can be deleted"),
     }
     ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, caller)
 }

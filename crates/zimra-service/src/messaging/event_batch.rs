@@ -8,11 +8,14 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::api::{Event, EventBody, MessageRange};
+use zimra_protocol::api::{Event, EventBody, MessageRange, PeerPositions};
 use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
-use zimra_social::messaging::{self, Change, ChangeKind, Progress, StreamPass, is_live_message};
+use zimra_social::messaging::{
+    self, Change, ChangeKind, Content, Progress, Row, StreamPass, decode_annotation,
+    get_position_version, is_live_message,
+};
 use zimra_social::streams::Record;
 
 use super::Membership;
@@ -97,6 +100,8 @@ enum Lookup {
     Ready(Option<Record>),
     /// The backlog limit omits the conversation's records before this sequence number.
     OmittedBefore(u64),
+    /// The change is the latest of these positions. Earlier ones have no event.
+    Positions(PeerPositions),
     Missing,
     Unreachable,
 }
@@ -363,7 +368,9 @@ fn build_events(
             _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
             Lookup::Missing => missing.entry(conversation).or_default().push(change.sequence),
-            Lookup::Ready(_) | Lookup::OmittedBefore(_) if missing.is_empty() => {
+            Lookup::Ready(_) | Lookup::OmittedBefore(_) | Lookup::Positions(_)
+                if missing.is_empty() =>
+            {
                 let last = position.get_last().max(change.position);
                 let undelivered = deferred.iter().chain(&changes[index + 1..]);
                 let next_position = match pass {
@@ -384,7 +391,7 @@ fn build_events(
                 size_bytes += event.as_ref().map_or(0, Event::measure_size);
                 events.extend(event);
             }
-            Lookup::OmittedBefore(_) => {}
+            Lookup::OmittedBefore(_) | Lookup::Positions(_) => {}
             // A page is consecutive, so it also covers the cached records between missing ones.
             Lookup::Ready(record) => {
                 if let Some(sequences) = missing.get_mut(&conversation) {
@@ -406,6 +413,12 @@ fn find_record(
     reader: AccountKey,
     Change { conversation, kind, sequence, .. }: Change,
 ) -> Lookup {
+    if kind == ChangeKind::PeerPosition {
+        let positions = state.messaging.positions.get_peer_positions(reader, conversation);
+        if get_position_version(positions) == sequence {
+            return Lookup::Positions(positions);
+        }
+    }
     if kind != ChangeKind::Message {
         return Lookup::Ready(None);
     }
@@ -424,12 +437,22 @@ fn find_record(
         Some((ListedPage::Found(page), _)) => {
             let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             let record = index.ok().map(|index| &page.records[index].1);
+            let is_deleted = |sequence| inboxes.is_recently_deleted(reader, conversation, sequence);
+            let is_excluded = |row: &Row| {
+                sequence > row.read_sequence && !inboxes.is_unread(reader, row, sequence)
+            };
+            let may_be_erased = |record: &Record| match decode_annotation(record) {
+                Some(Content::Edit { target_sequence, .. }) => {
+                    is_deleted(target_sequence) || is_deleted(sequence)
+                }
+                Some(_) => is_deleted(sequence),
+                None => {
+                    is_live_message(record)
+                        && (is_deleted(sequence) || row.is_some_and(is_excluded))
+                }
+            };
             let is_outdated = fetched.deletion_counts.get(&conversation) < Some(&deletion_count)
-                && record.is_some_and(is_live_message)
-                && (inboxes.is_recently_deleted(reader, conversation, sequence)
-                    || row.is_some_and(|row| {
-                        sequence > row.read_sequence && !inboxes.is_unread(reader, row, sequence)
-                    }));
+                && record.is_some_and(may_be_erased);
             if is_outdated { Lookup::Missing } else { Lookup::Ready(record.cloned()) }
         }
         Some((ListedPage::Lost, _)) => Lookup::Ready(None),
@@ -457,6 +480,12 @@ fn build_body(
             let deleted_sequence = (kind == ChangeKind::Deleted).then_some(sequence);
             Some(EventBody::Conversation { conversation_id, deleted_sequence })
         }
+        ChangeKind::PeerPosition => match *lookup {
+            Lookup::Positions(positions) => {
+                Some(EventBody::PeerPosition { conversation_id, positions })
+            }
+            _ => None,
+        },
         ChangeKind::Message | ChangeKind::RowChanged => None,
     })
 }

@@ -23,6 +23,7 @@ use zimra_social::messaging::{
 use super::Membership;
 use super::conversations::build_conversation;
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
+use super::page_context::Context;
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::recounts::{create_recount_error, recount_rows};
 use super::stream_passes::read_complete_position;
@@ -98,7 +99,8 @@ async fn read_list(
     }
     let SyncPage { items: rows, next_cursor, since_cursor, has_more } = page;
     let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
-        PageQuery::new(it.conversation, MessageRange::Before(it.row.progress.last_sequence + 1), 1)
+        let range = MessageRange::Before(it.row.progress.last_sequence + 1);
+        PageQuery { context: Context::ShownRecords, ..PageQuery::new(it.conversation, range, 1) }
     });
     let queries = Vec::from_iter(queries);
     let peers = rows.iter().filter(|row| row.peer.is_none());
@@ -149,12 +151,22 @@ fn store_preview(Membership { service, caller, conversation }: Membership<'_>, p
     let (last_sequence, record) =
         page.records.last().map_or((0, None), |(it, record)| (*it, Some(record)));
     let deletion_count = match record.and_then(|record| record.get_payload()) {
+        // Only one count describes both a live record and a tombstone.
+        _ if !page.context.is_empty()
+            && page.min_deletion_count != page.get_progress().deletion_count =>
+        {
+            return;
+        }
         Some(_) => page.min_deletion_count,
         None => page.get_progress().deletion_count,
     };
     let Ok(state) = service.host.read_cell(caller.cell) else { return };
-    let preview =
-        Preview::new(Progress { last_sequence, deletion_count }, page.title.as_deref(), record);
+    let preview = Preview::with_shown_records(
+        Progress { last_sequence, deletion_count },
+        page.title.as_deref(),
+        record,
+        &page.context,
+    );
     // A former member whose row ends at the record must not read a later title.
     let has_later_title = page.title.is_some() && page.get_progress().last_sequence > last_sequence;
     if preview.get_record().is_some() == record.is_some()
@@ -187,6 +199,7 @@ fn convert_row(
         last_sequence,
         read_sequence,
         unread_count: read_state.count_unread(last_sequence),
+        peer_positions: read_state.peer_positions,
         members: None,
     }
 }
@@ -237,7 +250,7 @@ fn select_rows(
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
         row,
-        read_state: inboxes.get_read_state(caller, &row),
+        read_state: state.messaging.get_read_state(caller, &row),
         has_unresolved_send: unresolved.contains(&conversation),
         needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(&state, caller, &row),

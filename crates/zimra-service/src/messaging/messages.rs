@@ -11,6 +11,7 @@ use zimra_social::streams::{Body, Record};
 
 use super::Membership;
 use super::message_parts::{build_details, encode_send};
+use super::page_context::Context;
 use super::pages::{PageQuery, read_page};
 use super::read_positions::{detach_position, is_detached, raise_position};
 use super::record_cache::cache_record;
@@ -81,12 +82,7 @@ async fn send_message(
         Box::pin(detach_position(membership)).await?;
     }
     let stored = if conversation.get_home_cell() == caller.cell {
-        if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
-            && (service.host.peek_cell(caller.cell))
-                .is_some_and(|state| needs_deletion_check(&state, caller, peer))
-        {
-            Box::pin(check_peer(service, caller, peer)).await?;
-        }
+        check_peer_if_needed(membership).await?;
         append_message(service, message).await?
     } else {
         Box::pin(send_to_other_cell(membership, message)).await?
@@ -98,6 +94,20 @@ async fn send_message(
     service.messaging.send_count.update(|count| count + 1);
     let message = build_message(membership, stored.sequence, &stored.record)?;
     Ok(Response::Message(message, Some(stored.receipt)))
+}
+
+/// Precedes an append to a direct conversation whose home is the caller's cell.
+pub(super) async fn check_peer_if_needed(
+    Membership { service, caller, conversation }: Membership<'_>,
+) -> Result<(), Error> {
+    if let Some(peer) = conversation.find_peer(caller).filter(|peer| peer.cell != caller.cell)
+        && conversation.get_home_cell() == caller.cell
+        && (service.host.peek_cell(caller.cell))
+            .is_some_and(|state| needs_deletion_check(&state, caller, peer))
+    {
+        Box::pin(check_peer(service, caller, peer)).await?;
+    }
+    Ok(())
 }
 
 /// Closes the conversation with `peer` if that is deleted, and fetches its names if the cell of
@@ -196,10 +206,28 @@ pub(super) async fn list_messages(
     limit: u32,
 ) -> Result<Response, Error> {
     let query = PageQuery::new(membership.conversation, range, check_limit(limit)?);
-    let page = read_page(membership, query).await?;
-    let items =
-        page.records.iter().map(|(sequence, record)| build_message(membership, *sequence, record));
-    Ok(Response::Messages { items: items.collect::<Result<_, _>>()?, has_more: page.has_more })
+    let page = read_page(membership, PageQuery { context: Context::Annotations, ..query }).await?;
+    let mut items = build_messages(membership, page.records.iter().chain(&page.context))?;
+    items.truncate(page.records.len());
+    Ok(Response::Messages { items, has_more: page.has_more })
+}
+
+/// Returns the ascending `records` as the caller sees them, each with the edits and reactions among them.
+pub(super) fn build_messages<'a>(
+    membership: Membership<'_>,
+    records: impl IntoIterator<Item = &'a (u64, Record)>,
+) -> Result<Vec<Message>, Error> {
+    let mut messages = Vec::<Message>::new();
+    for (sequence, record) in records {
+        let message = build_message(membership, *sequence, record)?;
+        if let Some(target) = message.content.get_target()
+            && let Ok(index) = messages.binary_search_by_key(&target, |it| it.sequence)
+        {
+            messages[index].apply_annotation(&message);
+        }
+        messages.push(message);
+    }
+    Ok(messages)
 }
 
 /// Returns a record as the caller sees it.
@@ -214,6 +242,11 @@ pub(super) fn build_message(
         Content::Text(text) => MessageContent::Text(text),
         Content::Deleted => MessageContent::Deleted,
         Content::TitleChanged(title) => MessageContent::TitleChanged(title),
+        Content::Edit { target_sequence, text } => MessageContent::Edit { target_sequence, text },
+        Content::Reaction { target_sequence, emoji } => {
+            MessageContent::Reaction { target_sequence, emoji }
+        }
+        Content::DeletedAnnotation => MessageContent::DeletedAnnotation,
         Content::MemberAdded { account, role } => {
             MessageContent::MemberAdded { account: cipher.encrypt_account(account), role }
         }

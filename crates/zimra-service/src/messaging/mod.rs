@@ -5,6 +5,7 @@
 //! commits it ([`commit_view`]), or for a send an [intent](intents). So a user reads their own
 //! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
+mod annotations;
 mod backlog_cache;
 mod backlog_limit;
 mod batch_limit;
@@ -19,7 +20,9 @@ mod lists;
 mod message_parts;
 mod messages;
 mod notices;
+mod page_context;
 mod pages;
+mod positions;
 mod promotions;
 mod read_positions;
 mod record_cache;
@@ -59,14 +62,19 @@ use crate::Service;
 use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::{Caller, execute_write};
+use annotations::{
+    Annotation, AnnotationWrite, StoreAnnotation, StoredAnnotation, repeat_while_outdated,
+    store_annotation,
+};
 use conversations::{ConversationCreation, GetReadState, ReadPositionUpdate};
-use deletions::{DeleteMessage, MessageDeletion};
+use deletions::{DeleteMessage, MessageDeletion, erase_message};
 use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
 use groups::{CommitChange, MemberAction, MemberChange, TitleChange};
 use intents::FindMessage;
 use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
+use positions::PositionsUpdate;
 use recounts::BuildRecount;
 use views::{ReportedView, commit_view};
 
@@ -95,7 +103,8 @@ define_cell_calls! {
         GetReadState -> ReadState = Box::pin(conversations::get_read_state(service, call)).await,
         CloseIntent -> () = service.propose_command(cell, ResolveIntent(call.clone())).await,
         FindMessage -> Option<View> = Box::pin(intents::find_message(service, call)).await,
-        DeleteMessage -> ReportedView = Box::pin(deletions::erase_message(service, call)).await,
+        DeleteMessage -> ReportedView =
+            Box::pin(repeat_while_outdated(async || erase_message(service, call).await)).await,
         CommitChange -> ReportedView = Box::pin(groups::commit_change(service, call)).await,
         ReadPages -> Vec<Option<Page>> =
             Box::pin(pages::read_local_pages(service, cell, call)).await,
@@ -106,6 +115,10 @@ define_cell_calls! {
         Recount -> () = service.propose_command(cell, call.clone()).await,
         MergeNames -> () = service.propose_command(cell, call.clone()).await,
         AreAllBlocked -> bool = messages::are_all_blocked(service, call),
+        StoreAnnotation -> Box<StoredAnnotation> =
+            Box::pin(repeat_while_outdated(async || store_annotation(service, call).await))
+                .await
+                .map(Box::new),
         MarkRead -> () = service.propose_command(cell, call.clone()).await,
     }
 }
@@ -138,6 +151,17 @@ pub(crate) async fn handle_request(
             let reader = admit_reader()?;
             Box::pin(lists::list_conversations(service, reader, position, limit, allow_unresolved))
                 .await
+        }
+        ConversationRequest::EditMessage { conversation_id, sequence, ref text } => {
+            let input = (conversation_id, sequence, Annotation::Edit(text));
+            Box::pin(execute_write::<AnnotationWrite>(service, request, input)).await
+        }
+        ConversationRequest::SetReaction { conversation_id, sequence, ref emoji } => {
+            let input = (conversation_id, sequence, Annotation::Reaction(emoji.as_deref()));
+            Box::pin(execute_write::<AnnotationWrite>(service, request, input)).await
+        }
+        ConversationRequest::SetPositions { ref items } => {
+            Box::pin(execute_write::<PositionsUpdate>(service, request, items)).await
         }
         ConversationRequest::GetConversation { conversation_id } => {
             Box::pin(conversations::get_conversation(open(conversation_id)?)).await

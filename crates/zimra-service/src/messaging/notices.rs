@@ -4,8 +4,8 @@ use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::CellState;
 use zimra_social::messaging::{
-    self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_series_retry,
-    build_suspension_notices,
+    self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_position_notice,
+    build_series_retry, build_suspension_notices,
 };
 use zimra_social::outbox::{Notice, RestoreTopics, TopicChunk, Versions};
 use zimra_social::streams::Record;
@@ -27,7 +27,10 @@ pub(crate) fn build_envelopes(
     envelopes: &mut Vec<outbox::Envelope>,
 ) {
     let names = build_names_notices(state, topic, versions.last, destination).into_iter();
-    for (cell, notice) in names.chain(build_suspension_notices(state, topic, destination)) {
+    let position = build_position_notice(state, topic, versions.last);
+    for (cell, notice) in
+        names.chain(build_suspension_notices(state, topic, destination)).chain(position)
+    {
         envelopes.push(outbox::Envelope {
             notice,
             attachment: None,

@@ -14,6 +14,9 @@ use zimra_social::messaging::{
 };
 use zimra_social::streams::{Record, StreamKey};
 
+use super::page_context::{
+    Context, list_annotation_ranges, read_shown_records, select_annotations,
+};
 use super::views::get_listed_sequence;
 use super::{Membership, ReportedView, commit_view};
 use crate::account_versions::AccountVersion;
@@ -30,11 +33,19 @@ pub(super) struct PageQuery {
     pub(super) includes_members: bool,
     /// The page ends with the record that reaches this size.
     pub(super) max_bytes: Option<usize>,
+    pub(super) context: Context,
 }
 
 impl PageQuery {
     pub(super) fn new(conversation: ConversationKey, range: MessageRange, limit: usize) -> Self {
-        Self { conversation, range, limit, includes_members: false, max_bytes: None }
+        Self {
+            conversation,
+            range,
+            limit,
+            includes_members: false,
+            max_bytes: None,
+            context: Context::None,
+        }
     }
 
     /// Returns the likely records of the page, if they are known without the conversation's state.
@@ -72,6 +83,8 @@ pub struct Page {
     pub(super) member_summaries: Vec<(AccountSummary, AccountVersion)>,
     /// In ascending order of sequence number.
     pub(super) records: Vec<(u64, Record)>,
+    /// The records of [`PageQuery::context`], in the same order.
+    pub(super) context: Vec<(u64, Record)>,
     /// The records reflect at least this many deletions, and at most those that the view counts.
     pub(super) min_deletion_count: u64,
     pub(super) has_more: bool,
@@ -105,14 +118,18 @@ impl Page {
         });
     }
 
+    /// Requires [`Context::ShownRecords`].
     pub(super) fn into_summary(mut self) -> Summary {
-        Summary { title: self.title, last_record: self.records.pop() }
+        let last = self.records.pop();
+        let last_sequence = last.as_ref().map_or(0, |(sequence, _)| *sequence);
+        self.context.extend(last.filter(|(_, record)| !record.is_auxiliary()));
+        Summary { title: self.title, last_sequence, shown_records: self.context }
     }
 }
 
 /// The result of reading a conversation that the reader's inbox lists.
 pub(super) enum ListedPage {
-    Found(Page),
+    Found(Box<Page>),
     /// A forced recovery lost the group, or the reader's membership.
     Lost,
     /// The conversation's home cell or its archive does not answer.
@@ -135,7 +152,9 @@ pub(super) async fn read_pages(
             let last_record = page.records.last().map_or(0, |(sequence, _)| *sequence);
             let last_sequence = last_record.max(page.report.get_last_change());
             let membership = Membership { service, caller, conversation: query.conversation };
-            commit_page(membership, &page, last_sequence).await.map(|()| ListedPage::Found(page))
+            commit_page(membership, &page, last_sequence)
+                .await
+                .map(|()| ListedPage::Found(Box::new(page)))
         }
         Some(None) => Ok(ListedPage::Lost),
         None => Ok(ListedPage::Unreachable),
@@ -168,7 +187,8 @@ async fn commit_page(
 ) -> Result<(), Error> {
     let mut report = page.report.clone();
     report.view.progress.last_sequence = last_sequence;
-    let excluded = page.records.iter().filter(|(_, record)| !is_live_message(record));
+    let excluded =
+        page.records.iter().chain(&page.context).filter(|(_, record)| !is_live_message(record));
     commit_view(membership, &report, excluded.map(|(sequence, _)| *sequence).collect()).await
 }
 
@@ -178,15 +198,24 @@ pub(super) async fn read_local_pages(
     call: &ReadPages,
 ) -> Result<Vec<Option<Page>>, Error> {
     let (mut pages, mut unread_ranges) = (Vec::new(), vec![VecDeque::new(); call.queries.len()]);
+    let mut annotation_ranges = Vec::new();
     {
         let state = service.host.read_cell(cell)?;
         let conversations = &state.messaging.conversations;
-        for &PageQuery { conversation, range, limit, includes_members, .. } in &call.queries {
+        for &PageQuery { conversation, range, limit, includes_members, context, .. } in
+            &call.queries
+        {
             let Ok(report) = ReportedView::from_state(&state, conversation, call.reader) else {
                 pages.push(None);
                 continue;
             };
             let (page_ranges, has_more) = report.view.select_page(range, limit as u64);
+            if let Some(last) = page_ranges.last().filter(|_| context == Context::Annotations) {
+                let ranges =
+                    list_annotation_ranges(&state, conversation, &report.view, *last.end());
+                annotation_ranges
+                    .extend(ranges.into_iter().map(|it| (pages.len(), (conversation.into(), it))));
+            }
             unread_ranges[pages.len()].extend(page_ranges);
             let title = conversations.get_title(conversation, call.reader);
             let members =
@@ -202,6 +231,7 @@ pub(super) async fn read_local_pages(
                 members,
                 member_summaries,
                 records,
+                context: Vec::new(),
                 min_deletion_count,
                 has_more,
                 is_truncated: false,
@@ -222,10 +252,19 @@ pub(super) async fn read_local_pages(
         if ranges.is_empty() {
             break;
         }
-        let results = service.read_ranges(cell, &ranges).await?;
-        for (page_index, records) in page_indexes.into_iter().zip(results) {
+        // One read sees a deleted message and its edits alike.
+        let (context_indexes, context_ranges): (Vec<_>, Vec<_>) =
+            annotation_ranges.drain(..).unzip();
+        ranges.extend(context_ranges);
+        let mut results = service.read_ranges(cell, &ranges).await?.into_iter();
+        for (page_index, records) in page_indexes.into_iter().zip(&mut results) {
             if let Some(page) = &mut pages[page_index] {
                 page.records.extend(records);
+            }
+        }
+        for (page_index, records) in context_indexes.into_iter().zip(results) {
+            if let Some(page) = &mut pages[page_index] {
+                page.context.extend(records);
             }
         }
     }
@@ -235,13 +274,12 @@ pub(super) async fn read_local_pages(
             page.is_truncated |= !unread.is_empty();
         }
     }
+    let completions = pages
+        .iter_mut()
+        .zip(&call.queries)
+        .filter_map(|(page, query)| Some(complete_context(service, page.as_mut()?, query)));
     // A tombstone may stem from a deletion that was committed during an archive read.
-    if pages
-        .iter()
-        .flatten()
-        .flat_map(|page| &page.records)
-        .any(|(_, it)| it.get_payload().is_none())
-    {
+    if try_join_all(completions).await?.contains(&true) {
         let queries = call.queries.iter().map(|it| PageQuery::new(it.conversation, it.range, 0));
         let call = ReadPages { reader: call.reader, queries: queries.collect() };
         for (page, empty_page) in pages.iter_mut().zip(service.call_cell(cell, call).await?) {
@@ -251,6 +289,29 @@ pub(super) async fn read_local_pages(
         }
     }
     Ok(pages)
+}
+
+/// Gives `page` the context that `query` asks for. Returns whether any record that was read is a tombstone.
+async fn complete_context(
+    service: &Service,
+    page: &mut Page,
+    query: &PageQuery,
+) -> Result<bool, Error> {
+    let (Some(&(first, _)), Some((last, record))) = (page.records.first(), page.records.last())
+    else {
+        return Ok(false);
+    };
+    if query.context == Context::ShownRecords && record.is_auxiliary() {
+        page.context =
+            Box::pin(read_shown_records(service, query.conversation, &page.report.view, *last))
+                .await?;
+    }
+    let has_tombstone =
+        page.records.iter().chain(&page.context).any(|(_, it)| it.get_payload().is_none());
+    if query.context == Context::Annotations {
+        select_annotations(&mut page.context, first..=*last);
+    }
+    Ok(has_tombstone)
 }
 
 /// Removes the first `sequence_count` sequence numbers from `ranges`, and returns them.

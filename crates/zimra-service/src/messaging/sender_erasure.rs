@@ -1,4 +1,5 @@
-//! Turns the messages of a deleted account into tombstones, one page of a conversation at a time.
+//! Turns the messages, edits and reactions of a deleted account into tombstones, one page of a
+//! conversation at a time.
 //!
 //! Each erasure updates the inbox of every member, on every replica. So a call proposes a bounded
 //! number of inbox updates at a time, and all calls of a worker share one rate, however many accounts
@@ -15,7 +16,7 @@ use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::messaging::{
-    ChangeGroup, EraseMessage, GroupChange, MergeNames, NamesUpdate, get_view, is_live_message,
+    ChangeGroup, EraseMessage, GroupChange, MergeNames, NamesUpdate, get_view, is_erasable,
     list_cells_with_stale_names,
 };
 use zimra_social::publishing::CloseDirect;
@@ -75,7 +76,7 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
     let mut next_sequence = ranges.first().filter(|_| has_more).map_or(0, |range| *range.start());
     let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
     let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
-    let messages = records.filter(|(_, record)| record.sender == sender && is_live_message(record));
+    let messages = records.filter(|(_, record)| record.sender == sender && is_erasable(record));
     let sequences = Vec::from_iter(messages.map(|(sequence, _)| sequence));
     let mut erasures = Vec::new();
     for (index, step) in sequences.rchunks(step_length).enumerate() {

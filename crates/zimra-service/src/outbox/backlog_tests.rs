@@ -242,10 +242,13 @@ fn erasure_follows_the_rate_of_a_slow_member_cell() {
     groups.iter().for_each(|&group| send_messages(admin, group, MESSAGE_COUNT));
     let (member, groups) = (members[0].key, groups.map(|it| decrypt_conversation(admin, it)));
     let count_unread = || {
-        let inboxes = &cluster.get_state(member.cell).messaging.inboxes;
-        let rows = groups.iter().map(|&group| inboxes.get_row(member, group).unwrap());
-        rows.map(|row| inboxes.get_read_state(member, row).count_unread(MESSAGE_COUNT as u64))
-            .sum::<u64>()
+        let state = cluster.get_state(member.cell);
+        let rows =
+            groups.iter().map(|&group| state.messaging.inboxes.get_row(member, group).unwrap());
+        rows.map(|row| {
+            state.messaging.get_read_state(member, row).count_unread(MESSAGE_COUNT as u64)
+        })
+        .sum::<u64>()
     };
     cluster.advance_time(Duration::from_secs(1));
     cluster.set_commit_rate(member.cell, 400_000);

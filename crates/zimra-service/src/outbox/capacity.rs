@@ -42,6 +42,19 @@ pub(crate) fn check_change_capacity(
         // The group's members bound these, because additions are checked.
         return Ok(());
     }
+    check_series_capacity(service, group)
+}
+
+/// Like [`check_change_capacity`], for an edit or reaction, which is delivered as such a change.
+pub(crate) fn check_annotation_capacity(
+    service: &Service,
+    conversation: ConversationKey,
+) -> Result<(), Error> {
+    check_capacity(service, conversation)?;
+    check_series_capacity(service, conversation)
+}
+
+fn check_series_capacity(service: &Service, group: ConversationKey) -> Result<(), Error> {
     let (cell, class) = (group.get_home_cell(), DeliveryClass::Interactive);
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let (deferred, series) = (&state.outbox.get_queue(class).series, Series::Changes(group));

@@ -78,7 +78,9 @@ impl Invariants {
         let (bytes, receipt) = match response {
             Response::Post(post, Some(receipt)) => (post.as_bytes(), receipt),
             Response::Message(message, Some(receipt)) => match &message.content {
-                MessageContent::Text(text) => (text.as_bytes(), receipt),
+                MessageContent::Text(text) | MessageContent::Edit { text, .. } => {
+                    (text.as_bytes(), receipt)
+                }
                 _ => return Ok(()),
             },
             _ => return Ok(()),

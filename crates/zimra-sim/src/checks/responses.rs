@@ -225,7 +225,12 @@ impl Checks {
         use ConversationRequest::*;
         use ErrorCode::{Blocked, Forbidden, NotFound};
         match request {
-            CreateConversation { .. } | SendMessage { .. } | SetTitle { .. } | AddMember { .. }
+            CreateConversation { .. }
+            | SendMessage { .. }
+            | SetTitle { .. }
+            | AddMember { .. }
+            | EditMessage { .. }
+            | SetReaction { .. }
                 if code == Blocked =>
             {
                 true
@@ -233,6 +238,9 @@ impl Checks {
             SetTitle { .. } | AddMember { .. } | RemoveMember { .. } => {
                 matches!(code, NotFound | Forbidden)
             }
+            // The target may be deleted, or be no message.
+            SetReaction { .. } => code == NotFound,
+            EditMessage { .. } => matches!(code, NotFound | ErrorCode::LimitExceeded),
             SendMessage { conversation_id, .. }
             | ListMessages { conversation_id, .. }
             | GetConversation { conversation_id }
@@ -241,7 +249,7 @@ impl Checks {
                 let conversation = self.cipher.decrypt_conversation(*conversation_id);
                 code == NotFound && matches!(conversation, Some(ConversationKey::Group { .. }))
             }
-            CreateConversation { .. } | ListConversations { .. } => false,
+            CreateConversation { .. } | ListConversations { .. } | SetPositions { .. } => false,
         }
     }
 }

@@ -92,7 +92,11 @@ impl Session {
         let simulation = &self.device.simulation;
         let Simulation { random, parameters, workload, .. } = &**simulation;
         while !workload.is_stopping.get() {
-            if let Some(operation) = self.build_operation(random.choose_item(&parameters.actions)) {
+            let operation = match parameters.has_rich_actions && random.draw_bool(0.3) {
+                true => self.build_rich_request().map(Operation::from),
+                false => self.build_operation(random.choose_item(&parameters.actions)),
+            };
+            if let Some(operation) = operation {
                 self.perform_request(self.device.build_request(operation)).await?;
             }
             simulation.sleep_for(random.draw_duration(0..parameters.max_action_interval_ms)).await;
@@ -105,9 +109,11 @@ impl Session {
         let random = &self.device.simulation.random;
         let is_retried = request.operation.is_write() && random.draw_bool(0.7);
         let max_retry_count = if is_retried { u32::MAX } else { 0 };
+        self.record_positions(&request.operation, false);
         let Ok(response) = self.device.send_request(&request, max_retry_count).await else {
             return Ok(());
         };
+        self.record_positions(&request.operation, true);
         let is_message = matches!(response, Response::Message(..));
         self.record_response(&request, response)?;
         if is_message && random.draw_bool(0.2) {
@@ -143,7 +149,11 @@ impl Session {
             }
             Response::Message(message, _) => {
                 user.record_sequence(message.conversation_id, message.sequence);
-                user.messages.borrow_mut().push((message.conversation_id, message.sequence));
+                if let Operation::Conversation(ConversationRequest::SendMessage { .. }) =
+                    request.operation
+                {
+                    user.messages.borrow_mut().push((message.conversation_id, message.sequence));
+                }
             }
             Response::Conversation(row) => {
                 user.record_sequence(row.conversation_id, row.last_sequence);

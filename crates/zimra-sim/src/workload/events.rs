@@ -51,13 +51,15 @@ impl Session {
         let simulation = &self.device.simulation;
         let token = self.device.token.expect("a session's device has a token");
         let (is_resumed, credit_bytes) = (false, u32::MAX);
+        let has_limit = simulation.parameters.has_rich_actions && simulation.random.draw_bool(0.5);
+        let backlog_limit = has_limit.then(|| simulation.random.draw_number(0..3));
         let frame = ClientFrame::Subscribe {
             id: 0,
             token,
             since: *since,
             is_resumed,
             credit_bytes,
-            backlog_limit: None,
+            backlog_limit,
         };
         let address = self.device.select_address();
         let mut connection = Connection::new(simulation, address, frame);

@@ -8,6 +8,7 @@ mod events;
 mod files;
 mod large_groups;
 mod read_back;
+mod rich_actions;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub(crate) struct Workload {
     posts: RefCell<Vec<PostId>>,
     /// Every acknowledged file.
     files: RefCell<Vec<MediaId>>,
+    shared_positions: RefCell<rich_actions::SharedPositions>,
     /// Numbers devices and writes.
     last_number: Cell<u32>,
     is_stopping: Cell<bool>,
@@ -125,6 +127,7 @@ async fn run_user(simulation: &Rc<Simulation>, index: usize) -> Result<(), Strin
         let device = accounts::sign_in(&Device::new(simulation, home), &login).await?;
         let session = Rc::new(Session { device, user: user.clone(), cursors: Default::default() });
         if device_index == 0 {
+            session.choose_settings().await?;
             workload.sessions.borrow_mut().push(session.clone());
         }
         if device_index == 0 && parameters.has_files {

@@ -7,8 +7,8 @@ use std::fmt::Debug;
 use futures::future::{join_all, try_join_all};
 use zimra_history::{Call, Reply};
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, MessageRange, Operation, PageQuery, Post, PostRequest,
-    Profile, Response, SyncPosition,
+    AccountRequest, ConversationRequest, Message, MessageRange, Operation, PageQuery, Post,
+    PostRequest, Profile, Response, SyncPosition,
 };
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountId, ConversationId};
@@ -53,7 +53,11 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     Ok(())
 }
 
-fn check_equal<T: Debug + PartialEq>(name: &str, actual: T, expected: T) -> Result<(), String> {
+pub(super) fn check_equal<T: Debug + PartialEq>(
+    name: &str,
+    actual: T,
+    expected: T,
+) -> Result<(), String> {
     if actual != expected {
         return Err(format!("in the final reads, {name} is {actual:?}, expected {expected:?}"));
     }
@@ -83,8 +87,15 @@ impl Session {
         let request =
             ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
         for row in read_value!(self, request, Response::Conversations(page) => page.items) {
-            let last_sequence = self.read_messages(row.conversation_id).await?;
-            check_equal("last_sequence", row.last_sequence, last_sequence)?;
+            let history = self.read_messages(row.conversation_id).await?;
+            check_equal(
+                "last_sequence",
+                row.last_sequence,
+                history.last().map_or(0, |it| it.sequence),
+            )?;
+            if self.device.simulation.parameters.has_rich_actions {
+                self.check_final_row(&row, &history)?;
+            }
         }
         let mut posts = Vec::new();
         let mut next_page = Some(FIRST_PAGE);
@@ -111,16 +122,18 @@ impl Session {
         Ok(accounts.iter().map(|account| account.account_id).collect())
     }
 
-    /// Reads a whole conversation, and returns its last sequence number.
-    async fn read_messages(&self, conversation_id: ConversationId) -> Result<u64, String> {
-        let mut last_sequence = 0;
+    /// Reads a whole conversation. Short pages separate messages from their edits and reactions.
+    async fn read_messages(&self, conversation_id: ConversationId) -> Result<Vec<Message>, String> {
+        let limit =
+            if self.device.simulation.parameters.has_rich_actions { 16 } else { MAX_PAGE_ITEMS };
+        let mut history = Vec::<Message>::new();
         loop {
-            let (range, limit) = (MessageRange::After(last_sequence), MAX_PAGE_ITEMS);
+            let range = MessageRange::After(history.last().map_or(0, |message| message.sequence));
             let request = ConversationRequest::ListMessages { conversation_id, range, limit };
             let (items, has_more) = read_value!(self, request, Response::Messages { items, has_more } => (items, has_more));
-            last_sequence = items.last().map_or(last_sequence, |message| message.sequence);
+            history.extend(items);
             if !has_more {
-                return Ok(last_sequence);
+                return Ok(history);
             }
         }
     }

@@ -38,6 +38,8 @@ pub enum ChangeKind {
     Deleted,
     /// The row changed without an event, as when a read reveals a deletion before its notice.
     RowChanged,
+    /// The peer's positions rose. The number is their [version](super::get_position_version).
+    PeerPosition,
 }
 
 /// One position of the log.

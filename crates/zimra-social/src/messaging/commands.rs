@@ -7,7 +7,8 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    IntentId, LatePreview, NamesUpdate, Preview, SendIntent, StreamPass, StreamPassV1, View,
+    AppendAnnotation, EraseWithEdits, IntentId, LatePreview, NamesUpdate, Preview, SendIntent,
+    SetPositions, SetReadSharing, StreamPass, StreamPassV1, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -290,5 +291,9 @@ define_requests! {
         StorePassV2 -> u64,
         DetachReadPosition -> (),
         MergeSend -> (),
+        AppendAnnotation -> AppendOutcome,
+        EraseWithEdits -> (),
+        SetPositions -> (),
+        SetReadSharing -> (),
     }
 }

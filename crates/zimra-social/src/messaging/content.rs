@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Attachment, MessageContent};
 use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, codec};
 
-use crate::streams::{Body, Record};
+use crate::streams::{AUXILIARY_PREFIX, Body, Record};
 
 /// The text or change that a record holds.
 pub type Content = MessageContent<AccountKey>;
@@ -37,8 +37,34 @@ pub fn encode_message(text: &str, parts: &[MessagePart]) -> Body {
     Body::Payload(payload.into())
 }
 
-pub(super) fn encode_content(content: &Content) -> Body {
-    Body::Payload(codec::encode(content))
+/// Encodes a change to a group, an edit or a reaction.
+pub fn encode_content(content: &Content) -> Body {
+    Body::Payload(match content.get_target() {
+        Some(_) => codec::encode(&(AUXILIARY_PREFIX, content)),
+        None => codec::encode(content),
+    })
+}
+
+/// Returns the content of `record`, if that is an edit or reaction that is not deleted.
+pub fn decode_annotation(record: &Record<impl AsRef<[u8]>>) -> Option<Content> {
+    codec::decode(record.get_payload()?.strip_prefix(&AUXILIARY_PREFIX)?).ok()
+}
+
+/// Returns whether `record` is a message, edit or reaction that is not deleted.
+pub fn is_erasable(record: &Record<impl AsRef<[u8]>>) -> bool {
+    is_live_message(record) || (record.is_auxiliary() && record.get_payload().is_some())
+}
+
+/// Returns the record that a message quotes. It does not read the text.
+pub(super) fn find_quote(record: &Record) -> Option<u64> {
+    let mut payload = record.get_payload()?.strip_prefix(&[0])?;
+    codec::decode_next::<&[u8]>(&mut payload).ok()?;
+    let mut parts = std::iter::from_fn(|| {
+        (!payload.is_empty()).then(|| codec::decode_next(&mut payload).ok())?
+    });
+    parts.find_map(
+        |part| if let MessagePart::Quote(sequence) = part { Some(sequence) } else { None },
+    )
 }
 
 /// Returns whether `record` is a message that is not deleted.
@@ -51,7 +77,12 @@ pub fn is_live_message(record: &Record<impl AsRef<[u8]>>) -> bool {
 pub fn decode_content(
     record: &Record<impl AsRef<[u8]>>,
 ) -> Result<(Content, Vec<MessagePart>), Error> {
-    let Some(mut payload) = record.get_payload() else { return Ok((Content::Deleted, Vec::new())) };
+    let Some(payload) = record.get_payload() else {
+        let content =
+            if record.is_auxiliary() { Content::DeletedAnnotation } else { Content::Deleted };
+        return Ok((content, Vec::new()));
+    };
+    let mut payload = payload.strip_prefix(&AUXILIARY_PREFIX).unwrap_or(payload);
     let convert_error =
         |error: codec::DecodeError| Error::new(ErrorCode::Internal, error.to_string());
     let (content, mut parts) =

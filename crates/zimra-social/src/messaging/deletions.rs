@@ -76,6 +76,15 @@ pub fn require_message(state: &CellState, command: &RequireMessage) -> Result<()
     Err(Error::new(ErrorCode::NotFound, "the message does not exist"))
 }
 
+pub(super) fn erase_record(state: &mut CellState, command: &EraseMessage, effects: &mut Effects) {
+    let id = state.clock.is_running().then(|| DeletionId::new(state));
+    let build_topic = |number| match id {
+        Some(id) => Topic::Deletion(id, command.conversation),
+        None => Topic::DeletionV2(command.conversation, number),
+    };
+    erase_message(state, command, build_topic, effects);
+}
+
 /// `build_topic` receives the conversation's new deletion count.
 pub(super) fn erase_message(
     state: &mut CellState,

@@ -15,6 +15,7 @@ use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
 use super::inbox::{Inboxes, Update};
 use super::peer_names::handle_row_changes;
 use super::pending::PendingRecords;
+use super::positions::PositionKind;
 use super::previews::Preview;
 use super::succession::handle_member_joined;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
@@ -36,7 +37,7 @@ pub enum Topic {
     DeletionV2(ConversationKey, u64),
     /// A deletion, for all who could read the message.
     Deletion(DeletionId, ConversationKey),
-    /// The change to a group with this sequence number, for all who can read its record.
+    /// The change to a group, edit or reaction with this sequence number, for all who can read its record.
     GroupChange(ConversationKey, u64),
     /// The names of the account with this index, for one cell or for those of all its peers.
     Names(u32, Option<CellId>),
@@ -49,6 +50,8 @@ pub enum Topic {
     Reconciliation(ConversationKey, CellId),
     /// Whether the account with this index is suspended, for one cell or for those of all its groups.
     Suspension(u32, Option<CellId>),
+    /// A position of the account with this index, for the other member of a direct conversation.
+    Position(u32, AccountKey, PositionKind),
 }
 
 impl Topic {
@@ -63,7 +66,7 @@ impl Topic {
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
             | Self::GroupChange(key, _) => Some(key),
-            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) => None,
+            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) | Self::Position(..) => None,
         }
     }
 
@@ -82,7 +85,7 @@ impl Topic {
 
     pub(crate) fn get_delivery_class(self) -> DeliveryClass {
         match self {
-            Self::Names(_, None) => DeliveryClass::Bulk,
+            Self::Names(_, None) | Self::Position(..) => DeliveryClass::Bulk,
             _ => DeliveryClass::Interactive,
         }
     }
@@ -113,7 +116,7 @@ impl Topic {
                 .list_participants(conversation, destination)
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
-            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) => {}
+            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) | Self::Position(..) => {}
         }
     }
 
@@ -132,7 +135,7 @@ impl Topic {
 
 /// Returns whether `record` is a message, deleted or not.
 fn is_message(record: &Record<impl AsRef<[u8]>>) -> bool {
-    record.get_payload().is_none() || is_live_message(record)
+    (record.get_payload().is_none() && !record.is_auxiliary()) || is_live_message(record)
 }
 
 /// An update for the inboxes of one cell.

@@ -239,7 +239,11 @@ pub(super) fn append_change(
                 group.title = title.into();
             }
         }
-        Content::Text(_) | Content::Deleted => {}
+        Content::Text(_)
+        | Content::Deleted
+        | Content::Edit { .. }
+        | Content::Reaction { .. }
+        | Content::DeletedAnnotation => {}
     }
     let topic = if has_current_rules {
         Topic::GroupChange(conversation, sequence)

@@ -20,7 +20,7 @@ use super::commands::{MarkRead, Recount};
 use super::evictions::Evictions;
 use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
-use super::unread::{Exclusions, ReadState, RowId};
+use super::unread::{Exclusions, RowId};
 use super::view::{Progress, Span, find_lost_membership, list_absences};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
@@ -109,11 +109,6 @@ impl Inboxes {
         Some(&self.get_inbox(owner).rows[self.find_row(owner, conversation)?])
     }
 
-    /// Returns which records of `row` are unread for `owner`.
-    pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
-        self.exclusions.get_read_state((owner.index, row.key), row.read_sequence)
-    }
-
     /// Returns whether the record `sequence` counts as unread for `owner`, once `row` has it.
     pub fn is_unread(&self, owner: AccountKey, row: &Row, sequence: u64) -> bool {
         sequence > row.read_sequence
@@ -141,7 +136,7 @@ impl Inboxes {
 
     /// Returns whether `write` is among the last read positions of `owner`.
     pub fn has_recent_read(&self, owner: AccountKey, write: WriteFingerprint) -> bool {
-        self.get_inbox(owner).recent_reads.is_repeat(Some(write)) == Ok(true)
+        self.is_repeated_read(owner, Some(write)) == Ok(true)
     }
 
     /// Returns whether the message `sequence` is among the last deletions that `owner` was notified of.
@@ -394,9 +389,21 @@ impl Inboxes {
         conversation: ConversationKey,
         effects: &mut Effects,
     ) {
+        self.log_row_change(owner, conversation, (ChangeKind::RowChanged, 0), effects);
+    }
+
+    /// Like [`Self::mark_row_changed`], with any kind and number.
+    pub(super) fn log_row_change(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        (kind, number): (ChangeKind, u64),
+        effects: &mut Effects,
+    ) {
         let Some(row_index) = self.find_row(owner, conversation) else { return };
         let inbox = &mut **self.inboxes.get_or_default(owner.index);
-        inbox.mark_changed(row_index, inbox.log.get_last_position());
+        inbox.rows[row_index].change_position =
+            inbox.log.push_change(row_index as u32, kind, number);
         effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
         inbox.limit_log(owner, Rules::V0_5, effects);
     }
@@ -537,13 +544,42 @@ impl Inboxes {
             let detail = format!("sequence must be at most {last}, but is {sequence}");
             return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("sequence"));
         }
-        inbox.recent_reads.record_write(command.write);
+        self.record_read(owner, command.write);
+        self.raise_read_position(owner, command.conversation, sequence, rules, effects);
+        Ok(())
+    }
+
+    /// Returns whether `write` is among the last read positions of `owner`, or an error if only its key is.
+    pub(super) fn is_repeated_read(
+        &self,
+        owner: AccountKey,
+        write: Option<WriteFingerprint>,
+    ) -> Result<bool, Error> {
+        self.get_inbox(owner).recent_reads.is_repeat(write)
+    }
+
+    pub(super) fn record_read(&mut self, owner: AccountKey, write: Option<WriteFingerprint>) {
+        self.inboxes.get_or_default(owner.index).recent_reads.record_write(write);
+    }
+
+    /// Marks a row as read up to `sequence`, which it has. Returns whether its position has risen.
+    pub(super) fn raise_read_position(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequence: u64,
+        rules: Rules,
+        effects: &mut Effects,
+    ) -> bool {
+        let Some(row_index) = self.find_row(owner, conversation) else { return false };
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        let has_risen = sequence > inbox.rows[row_index].read_sequence;
         inbox.raise_read_sequence(row_index, sequence);
         let row_id = (owner.index, inbox.rows[row_index].key);
         self.exclusions.remove_read_ranges(row_id, sequence);
         self.unused_rows.remove(&row_id);
         inbox.limit_log(owner, rules, effects);
-        Ok(())
+        has_risen
     }
 
     /// Fills an inbox that has never changed with fully read rows, which have no events.

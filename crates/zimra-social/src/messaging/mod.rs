@@ -8,6 +8,7 @@
 //! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
 //! that those lacked. `has_current_rules` marks each such branch.
 
+mod annotations;
 mod applied_numbers;
 mod change_log;
 mod changes;
@@ -24,6 +25,7 @@ mod intents;
 mod own_notices;
 mod peer_names;
 mod pending;
+mod positions;
 mod previews;
 mod reconciliation;
 mod row;
@@ -36,6 +38,9 @@ mod view;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
+pub use annotations::{
+    AppendAnnotation, EraseWithEdits, FoundEdits, Reach, get_reach, is_edit_of, is_outdated_error,
+};
 pub use change_log::ChangeKind;
 pub(crate) use changes::archive_full_logs;
 pub use changes::{Change, OldChanges};
@@ -47,7 +52,8 @@ pub use commands::{
     StorePreviews,
 };
 pub use content::{
-    Content, MessagePart, decode_content, encode_message, encode_text, is_live_message,
+    Content, MessagePart, decode_annotation, decode_content, encode_content, encode_message,
+    encode_text, is_erasable, is_live_message,
 };
 pub use conversations::Conversations;
 pub(crate) use deletions::apply_deletion_v2;
@@ -71,10 +77,16 @@ pub(crate) use peer_names::{
 };
 pub use pending::PendingRecords;
 pub(crate) use pending::settle_records;
+pub(crate) use positions::apply_position_notice;
+pub use positions::{
+    PositionKind, PositionNotice, Positions, SetPositions, SetReadSharing, build_position_notice,
+    get_position_version,
+};
 #[cfg(test)]
 pub(crate) use previews::Fields as PreviewFields;
 pub use previews::{
-    LatePreview, Preview, Previews, Summary, find_record, find_summary, is_copy_current,
+    LatePreview, Preview, Previews, ShownRecords, Summary, find_record, find_summary,
+    is_copy_current,
 };
 pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
 pub use row::{Row, RowRange};
@@ -119,9 +131,22 @@ pub struct Messaging {
     pub(crate) applied_names: AppliedNumbers<(CellId, u8, DeliveryClass)>,
     /// The suspended members of the cell's groups, and the groups that lack an active admin.
     pub succession: Succession,
+    /// How far the peers of direct conversations have received and read them.
+    pub positions: Positions,
+    /// It has no entry for a conversation without edits and reactions.
+    pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
 }
 
 impl Messaging {
+    /// Returns which records of `row` are unread for `owner`, and what its peer has shared.
+    pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
+        let mut state =
+            self.inboxes.exclusions.get_read_state((owner.index, row.key), row.read_sequence);
+        state.peer_positions =
+            self.positions.get_peer_positions(owner, row.key.to_conversation(owner));
+        state
+    }
+
     /// Counts the table entries by which the cell recognizes repeated notices of deletions.
     pub fn count_deletion_entries(&self) -> usize {
         self.applied_deletions.count_entries() + self.applied_deletions_v2.count_entries()
@@ -180,12 +205,7 @@ pub(crate) fn apply_command(
             state.streams.append_record(append, refusal, state.clock).map(Outcome::RefuseMessage)
         }
         Command::EraseMessage(command) => {
-            let id = state.clock.is_running().then(|| DeletionId::new(state));
-            let build_topic = |number| match id {
-                Some(id) => Topic::Deletion(id, command.conversation),
-                None => Topic::DeletionV2(command.conversation, number),
-            };
-            deletions::erase_message(state, &command, build_topic, effects);
+            deletions::erase_record(state, &command, effects);
             Ok(Outcome::EraseMessage(()))
         }
         Command::EraseMessageV1(EraseMessageV1(command)) => {
@@ -301,6 +321,18 @@ pub(crate) fn apply_command(
             let owner = AccountKey { cell: state.cell, index };
             state.messaging.inboxes.detach_read_position(owner, conversation);
             Ok(Outcome::DetachReadPosition(()))
+        }
+        Command::AppendAnnotation(command) => {
+            annotations::append_annotation(state, command, effects).map(Outcome::AppendAnnotation)
+        }
+        Command::EraseWithEdits(command) => {
+            annotations::erase_with_edits(state, command, effects).map(Outcome::EraseWithEdits)
+        }
+        Command::SetPositions(command) => {
+            positions::set_positions(state, &command, effects).map(Outcome::SetPositions)
+        }
+        Command::SetReadSharing(command) => {
+            positions::set_read_sharing(state, &command).map(Outcome::SetReadSharing)
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

@@ -4,6 +4,9 @@
 //! The table is a replicated cache. A preview of another cell's conversation comes with a notice,
 //! and is valid only for a row with its sequence number and no later deletion. One of the cell's own
 //! conversations is kept when its last record leaves the tail. A list fetches what has no preview.
+//!
+//! A list shows no edit or reaction as the last message. So such a record is in a preview only together
+//! with its [`ShownRecords`], which follow the other fields.
 
 use std::sync::Arc;
 
@@ -11,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zimra_protocol::hash::hash_integer;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp, codec};
 
+use super::annotations::is_edit_of;
 use super::row::Row;
 use super::view::{Progress, Span};
 use crate::checkpoint::checkpoint_fields;
@@ -43,6 +47,11 @@ pub(crate) struct Fields<'a, R> {
     title: Option<&'a str>,
 }
 
+/// The last record that is no annotation, and then its latest edit if it has one, with their numbers.
+pub type ShownRecords<Payload = bytes::Bytes> = Vec<(u64, Record<Payload>)>;
+
+type ShownRefs<'a> = ShownRecords<&'a serde_bytes::Bytes>;
+
 /// The end of a conversation, encoded in one allocation that notices share.
 #[derive(Clone)]
 pub struct Preview(Arc<[u8]>);
@@ -54,9 +63,37 @@ impl Preview {
         title: Option<&str>,
         record: Option<&Record<impl AsRef<[u8]> + Serialize>>,
     ) -> Self {
-        let is_short =
-            |it: &&Record<_>| it.get_payload().map_or(0, <[u8]>::len) <= MAX_PAYLOAD_BYTES;
-        Self(codec::encode(&Fields { progress, title, record: record.filter(is_short) })[..].into())
+        Self::with_shown_records(progress, title, record, &ShownRefs::new())
+    }
+
+    /// Like [`Self::new`], for a `record` that may be an annotation.
+    pub fn with_shown_records(
+        progress: Progress,
+        title: Option<&str>,
+        record: Option<&Record<impl AsRef<[u8]> + Serialize>>,
+        shown: &[(u64, Record<impl AsRef<[u8]> + Serialize>)],
+    ) -> Self {
+        let is_short = |payload: Option<&[u8]>| payload.map_or(0, <[u8]>::len) <= MAX_PAYLOAD_BYTES;
+        let is_complete = !shown.is_empty() && shown.iter().all(|it| is_short(it.1.get_payload()));
+        let record =
+            record.filter(|it| is_short(it.get_payload()) && (!it.is_auxiliary() || is_complete));
+        let fields = Fields { progress, title, record };
+        Self(match record.is_some_and(Record::is_auxiliary) {
+            true => codec::encode(&(fields, shown))[..].into(),
+            false => codec::encode(&fields)[..].into(),
+        })
+    }
+
+    /// Returns the preview for the conversation's own cell, once `annotation` has followed this one.
+    pub(super) fn add_annotation(&self, sequence: u64, annotation: &Record) -> Self {
+        let (Fields { progress, record, .. }, shown) = self.as_view().decode_parts();
+        let last = record.filter(|it| !it.is_auxiliary()).map(|it| (progress.last_sequence, it));
+        let mut shown = convert_to_owned(last.into_iter().chain(shown));
+        if shown.first().is_some_and(|(target, _)| is_edit_of(annotation, *target)) {
+            shown.splice(1.., [(sequence, annotation.clone())]);
+        }
+        let progress = Progress { last_sequence: sequence, deletion_count: 0 };
+        Self::with_shown_records(progress, None, Some(annotation), &shown)
     }
 
     /// Returns the current preview of a conversation whose home is the cell of `state`.
@@ -67,7 +104,14 @@ impl Preview {
             deletion_count: conversations.get_deletion_count(conversation),
         };
         let title = conversations.get_group(conversation).map(|group| &*group.title);
-        Self::new(progress, title, find_record(state, conversation, progress).as_ref())
+        let record = find_record(state, conversation, progress);
+        let stored = record
+            .as_ref()
+            .filter(|it| it.is_auxiliary())
+            .and_then(|_| state.messaging.previews.previews.get(&conversation));
+        let shown =
+            stored.map(|it| it.list_shown_records(progress.last_sequence)).unwrap_or_default();
+        Self::with_shown_records(progress, title, record.as_ref(), &shown)
     }
 
     /// Returns the record, if there is one, with its number and the deletions that it reflects.
@@ -103,13 +147,10 @@ impl Preview {
 
     /// Returns the preview without its idempotency key, unless the sender, who alone sees that, is in `cell`.
     pub fn omit_foreign_key(&self, cell: CellId) -> Self {
-        let Fields { progress, record, title } = self.as_view().decode_fields();
-        match record.filter(|record| record.sender.cell != cell) {
-            Some(record) => {
-                Self::new(progress, title, Some(&Record { idempotency_key: None, ..record }))
-            }
-            None => self.clone(),
-        }
+        let preview = self.as_view().update_records(|_, record| {
+            record.sender.cell != cell && record.idempotency_key.take().is_some()
+        });
+        preview.unwrap_or_else(|| self.clone())
     }
 
     /// Returns whether this preview replaces `other`.
@@ -122,7 +163,9 @@ impl Preview {
     pub(super) fn convert_to_local(&self, deletion_count: u64) -> Option<Self> {
         let (progress, record) =
             self.get_record().filter(|it| it.0.deletion_count == deletion_count)?;
-        Some(Self::new(Progress { deletion_count: 0, ..progress }, None, Some(&record)))
+        let (progress, shown) =
+            (Progress { deletion_count: 0, ..progress }, self.as_view().decode_parts().1);
+        Some(Self::with_shown_records(progress, None, Some(&record), &shown))
     }
 
     fn as_view(&self) -> PreviewView<'_> {
@@ -147,7 +190,35 @@ impl<'a> PreviewView<'a> {
     /// A malformed preview reads as an empty one, so that loading need not decode it.
     fn decode_fields(self) -> Fields<'a, RecordRef<'a>> {
         let empty = Fields { progress: Progress::default(), record: None, title: None };
-        codec::decode(self.0).unwrap_or(empty)
+        codec::decode_next(&mut { self.0 }).unwrap_or(empty)
+    }
+
+    fn decode_parts(self) -> (Fields<'a, RecordRef<'a>>, ShownRefs<'a>) {
+        match self.decode_fields() {
+            fields if fields.record.as_ref().is_some_and(Record::is_auxiliary) => {
+                codec::decode(self.0).unwrap_or((fields, Vec::new()))
+            }
+            fields => (fields, Vec::new()),
+        }
+    }
+
+    /// Calls `update` with each record and its number. That returns whether it has changed the record,
+    /// and the result is `None` if it has changed none.
+    fn update_records(
+        self,
+        mut update: impl FnMut(u64, &mut RecordRef<'_>) -> bool,
+    ) -> Option<Preview> {
+        let (Fields { progress, mut record, title }, mut shown) = self.decode_parts();
+        let last = record.iter_mut().map(|it| (progress.last_sequence, it));
+        let records = last.chain(shown.iter_mut().map(|(sequence, it)| (*sequence, it)));
+        let has_changed = records.fold(false, |any, (sequence, it)| update(sequence, it) | any);
+        has_changed.then(|| Preview::with_shown_records(progress, title, record.as_ref(), &shown))
+    }
+
+    /// Returns none unless the preview ends with the annotation `last_sequence`.
+    fn list_shown_records(self, last_sequence: u64) -> ShownRefs<'a> {
+        let (Fields { progress, .. }, shown) = self.decode_parts();
+        if progress.last_sequence == last_sequence { shown } else { Vec::new() }
     }
 
     /// Decodes only `progress`, and the tag of `record` that follows it.
@@ -281,11 +352,10 @@ impl Previews {
     /// Replaces the record `sequence` of one of the cell's own conversations with its tombstone.
     pub(super) fn erase_record(&mut self, conversation: ConversationKey, sequence: u64) {
         let Some(stored) = self.previews.get(&conversation) else { return };
-        if let Some((progress, mut record)) = stored.get_record()
-            && progress.last_sequence == sequence
-        {
-            record.erase_payload();
-            let preview = Preview::new(progress, None, Some(&record));
+        let preview = stored.update_records(|number, record| {
+            (number == sequence).then(|| record.erase_payload()).is_some()
+        });
+        if let Some(preview) = preview {
             self.store_preview(conversation, preview.as_view(), |_| true);
         }
     }
@@ -359,8 +429,10 @@ pub fn is_copy_current(record: &RecordRef<'_>, copy_count: u64, inbox_count: u64
 pub struct Summary {
     /// The title of a group.
     pub title: Option<Arc<str>>,
-    /// The last record that the reader's row has, with its sequence number.
-    pub last_record: Option<(u64, Record)>,
+    /// The last record that the reader's row has, or 0.
+    pub last_sequence: u64,
+    /// It is empty if there is no record.
+    pub shown_records: ShownRecords,
 }
 
 /// Returns the summary of `row`, if the cell of `state` has all of it.
@@ -378,18 +450,32 @@ pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<
             Some(fields.title.filter(|_| fields.progress.last_sequence == sequence)?.into())
         }
     };
-    let last_record = match sequence {
-        0 => None,
-        _ => {
-            let record = find_record_with(state, conversation, row.progress, || preview)?;
-            let is_excluded = || !state.messaging.inboxes.is_unread(reader, row, sequence);
-            Some(
-                (record.get_payload().is_some() || is_excluded())
-                    .then(|| (sequence, record.into_owned()))?,
-            )
-        }
+    let shown = match sequence {
+        0 => Vec::new(),
+        _ => match find_record_with(state, conversation, row.progress, || preview)? {
+            record if !record.is_auxiliary() => vec![(sequence, record)],
+            _ => {
+                let (shown, (count, ..)) =
+                    (preview?.list_shown_records(sequence), preview?.get_version());
+                let is_current = conversation.get_home_cell() == state.cell
+                    || shown
+                        .iter()
+                        .all(|it| is_copy_current(&it.1, count, row.progress.deletion_count));
+                (is_current && !shown.is_empty()).then_some(shown)?
+            }
+        },
     };
-    Some(Summary { title, last_record })
+    if let Some((sequence, record)) = shown.first()
+        && record.get_payload().is_none()
+        && state.messaging.inboxes.is_unread(reader, row, *sequence)
+    {
+        return None;
+    }
+    Some(Summary { title, last_sequence: sequence, shown_records: convert_to_owned(shown) })
+}
+
+fn convert_to_owned<'a>(records: impl IntoIterator<Item = (u64, RecordRef<'a>)>) -> ShownRecords {
+    records.into_iter().map(|(sequence, record)| (sequence, record.into_owned())).collect()
 }
 
 #[cfg(test)]

@@ -2,8 +2,10 @@
 
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 
-use super::commands::OpenDirect;
+use super::commands::{OpenDirect, RequireMessage};
+use super::content::find_quote;
 use super::create_not_found_error;
+use super::deletions::require_message;
 use super::delivery::{Topic, deliver_topic};
 use super::inbox::Inboxes;
 use super::peer_names::find_peer_names;
@@ -43,16 +45,29 @@ pub(super) fn append_message(
         return Err(create_not_found_error());
     };
     let Record { sender, created_at, .. } = append.record;
-    let permission = match conversation.find_peer(sender) {
-        Some(peer) if is_deleted_local_account(state, peer) => Err(ErrorCode::Blocked.into()),
-        _ => check_sender(state, conversation, sender),
-    };
+    let permission = check_append(state, conversation, sender).and_then(|()| {
+        let Some(sequence) = find_quote(&append.record) else { return Ok(()) };
+        require_message(state, &RequireMessage { conversation, reader: sender, sequence })
+            .map_err(|error| error.with_field("reply_to_sequence"))
+    });
     let outcome = state.streams.append_record(append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
         let topic = Topic::Records(conversation);
         deliver_topic(state, topic, sequence, Some(sender), created_at, effects);
     }
     Ok(outcome)
+}
+
+/// Returns an error unless `sender` may append a message, an edit or a reaction.
+pub(super) fn check_append(
+    state: &CellState,
+    conversation: ConversationKey,
+    sender: AccountKey,
+) -> Result<(), Error> {
+    match conversation.find_peer(sender) {
+        Some(peer) if is_deleted_local_account(state, peer) => Err(ErrorCode::Blocked.into()),
+        _ => check_sender(state, conversation, sender),
+    }
 }
 
 /// The erasure closes a direct conversation only later, and a forced recovery can lose that.

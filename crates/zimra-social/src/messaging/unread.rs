@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::api::PeerPositions;
 
 use super::row::{Row, RowKey};
 use crate::{Rules, Table};
@@ -63,6 +64,8 @@ fn build_mask(block_index: u64, sequences: &Range<u64>) -> u64 {
 pub struct ReadState {
     /// The read position.
     pub read_sequence: u64,
+    /// What the peer of a direct conversation has shared.
+    pub peer_positions: PeerPositions,
     ranges: ExcludedRanges,
     /// The index and the bits of each block.
     blocks: Vec<(u64, u64)>,
@@ -100,7 +103,8 @@ pub(crate) struct Exclusions {
 impl Exclusions {
     pub(super) fn get_read_state(&self, row: RowId, read_sequence: u64) -> ReadState {
         let ranges = self.ranges.get(&row).cloned().unwrap_or_default();
-        ReadState { read_sequence, ranges, blocks: self.list_blocks(row, &(0..u64::MAX)) }
+        let blocks = self.list_blocks(row, &(0..u64::MAX));
+        ReadState { read_sequence, peer_positions: PeerPositions::default(), ranges, blocks }
     }
 
     pub(super) fn contains_sequence(&self, row: RowId, sequence: u64) -> bool {

@@ -31,7 +31,7 @@ pub use partition::{
     BatchPlan, Command, MAX_BATCH_RECORDS, Manifest, Outcome, Partition, RecordRange, SealBatch,
     TrimBatch, get_seal_time,
 };
-pub use record::{Body, Record, RecordRef};
+pub use record::{AUXILIARY_PREFIX, Body, Record, RecordRef};
 pub use reply_lists::{EvictReplyLists, RestoreReplyList, build_header_record};
 pub(crate) use results::ResultLookup;
 pub use results::{ResultKind, ResultQuery, WriteResult};

@@ -7,6 +7,12 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::hash_bytes;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp};
 
+/// Starts the payload of an *auxiliary* record, whose tombstone shows that it was one. No encoder
+/// writes 0 in these two bytes.
+pub const AUXILIARY_PREFIX: [u8; 2] = [0x80, 0];
+/// Replaces the start of such a payload's hash. One in 2^48 other hashes has it too.
+const AUXILIARY_HASH_PREFIX: [u8; 6] = *b"\x80\0aux.";
+
 /// One element of a stream. Deletion is the only change that it ever undergoes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record<Payload: AsRef<[u8]> = Bytes> {
@@ -53,6 +59,14 @@ impl<Payload: AsRef<[u8]>> Record<Payload> {
         }
     }
 
+    /// Returns whether the payload starts with [`AUXILIARY_PREFIX`], or did before its deletion.
+    pub fn is_auxiliary(&self) -> bool {
+        match &self.body {
+            Body::Payload(payload) => payload.as_ref().starts_with(&AUXILIARY_PREFIX),
+            Body::Tombstone(hash) => hash.starts_with(&AUXILIARY_HASH_PREFIX),
+        }
+    }
+
     /// Replaces the payload with its hash.
     pub fn erase_payload(&mut self) {
         self.body = Body::Tombstone(self.hash_payload());
@@ -73,7 +87,13 @@ impl<Payload: AsRef<[u8]>> Record<Payload> {
 
     fn hash_payload(&self) -> [u8; 16] {
         match &self.body {
-            Body::Payload(payload) => hash_bytes(payload.as_ref()),
+            Body::Payload(payload) => {
+                let mut hash = hash_bytes(payload.as_ref());
+                if self.is_auxiliary() {
+                    hash[..AUXILIARY_HASH_PREFIX.len()].copy_from_slice(&AUXILIARY_HASH_PREFIX);
+                }
+                hash
+            }
             Body::Tombstone(hash) => *hash,
         }
     }

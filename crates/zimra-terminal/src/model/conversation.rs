@@ -69,6 +69,7 @@ pub(crate) struct Conversation {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     title: Option<String>,
+    /// The last record that is no edit or reaction.
     #[schema(required)]
     last_message: Option<Message>,
     /// The highest sequence number that the caller can read, or 0. The three numbers are null if,
@@ -81,6 +82,14 @@ pub(crate) struct Conversation {
     /// The number of others' messages after the read position that are not deleted.
     #[schema(required)]
     unread_count: Option<u64>,
+    /// The last record that a device of the peer has received, or 0. Present if `kind` is `direct`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    peer_delivered_sequence: Option<u64>,
+    /// The last record that the peer has read and shared, or 0. Present if `kind` is `direct`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    peer_read_sequence: Option<u64>,
     /// Absent in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -98,6 +107,7 @@ impl From<api::Conversation> for Conversation {
             api::ConversationKind::Unavailable => (ConversationKind::Unavailable, None, None),
             api::ConversationKind::Unresolved => (ConversationKind::Unresolved, None, None),
         };
+        let positions = peer.as_ref().map(|_| conversation.peer_positions);
         Self {
             conversation_id: ConversationId(conversation.conversation_id),
             kind,
@@ -107,6 +117,8 @@ impl From<api::Conversation> for Conversation {
             last_sequence: is_resolved.then_some(conversation.last_sequence),
             read_sequence: is_resolved.then_some(conversation.read_sequence),
             unread_count: is_resolved.then_some(conversation.unread_count),
+            peer_delivered_sequence: positions.map(|it| it.delivered_sequence),
+            peer_read_sequence: positions.map(|it| it.read_sequence),
             members: conversation.members.map(convert_items),
         }
     }
@@ -121,10 +133,45 @@ enum MessageKind {
     MemberRemoved,
     RoleChanged,
     TitleChanged,
+    Edit,
+    Reaction,
+    DeletedAnnotation,
+}
+
+/// The latest edit of a message.
+#[derive(Serialize, ToSchema)]
+struct Edit {
+    /// The record of the edit.
+    sequence: u64,
+    /// The current text of the message.
+    text: String,
+    created_at: Time,
+}
+
+impl From<api::Edit> for Edit {
+    fn from(api::Edit { sequence, text, created_at }: api::Edit) -> Self {
+        Self { sequence, text, created_at: Time(created_at) }
+    }
+}
+
+/// An account's current reaction to a message.
+#[derive(Serialize, ToSchema)]
+struct Reaction {
+    /// The record of the reaction.
+    sequence: u64,
+    account_id: AccountId,
+    emoji: String,
+}
+
+impl From<api::Reaction> for Reaction {
+    fn from(api::Reaction { sequence, account_id, emoji }: api::Reaction) -> Self {
+        Self { sequence, account_id: AccountId(account_id), emoji }
+    }
 }
 
 /// One numbered record of a conversation. A change of membership has the member's `account_id` and,
-/// unless it is a removal, `role`. A change of the title has `title`.
+/// unless it is a removal, `role`. A change of the title has `title`. An edit or reaction has
+/// `target_sequence`, and its tombstone is a `deleted_annotation`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Message {
     conversation_id: ConversationId,
@@ -141,8 +188,8 @@ pub(crate) struct Message {
     #[schema(nullable = false)]
     title: Option<String>,
     sender_id: AccountId,
-    /// Byte for byte as it was sent. Null unless `kind` is `text`, and absent only after
-    /// `Prefer: return=minimal`.
+    /// Byte for byte as it was sent. Null unless `kind` is `text` or `edit`, and absent only
+    /// after `Prefer: return=minimal`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub(crate) text: Option<Option<String>>,
@@ -153,6 +200,22 @@ pub(crate) struct Message {
     /// Absent if there are none.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     attachments: Vec<Attachment>,
+    /// The message that an edit or reaction is for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    target_sequence: Option<u64>,
+    /// A reaction without it removes its sender's earlier one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    emoji: Option<String>,
+    /// Only in a page of messages, and in `last_message`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    edit: Option<Edit>,
+    /// Only in a page of messages. They are oldest first, and absent if there are none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reactions: Option<Vec<Reaction>>,
     created_at: Time,
     /// Only the sender sees it.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -177,11 +240,16 @@ impl From<api::Message> for Message {
                 (MessageKind::RoleChanged, Some(account), Some(role))
             }
             Content::TitleChanged(_) => (MessageKind::TitleChanged, None, None),
+            Content::Edit { .. } => (MessageKind::Edit, None, None),
+            Content::Reaction { .. } => (MessageKind::Reaction, None, None),
+            Content::DeletedAnnotation => (MessageKind::DeletedAnnotation, None, None),
         };
-        let (text, title) = match message.content {
-            Content::Text(text) => (Some(text), None),
-            Content::TitleChanged(title) => (None, Some(title)),
-            _ => (None, None),
+        let target_sequence = message.content.get_target();
+        let (text, title, emoji) = match message.content {
+            Content::Text(text) | Content::Edit { text, .. } => (Some(text), None, None),
+            Content::TitleChanged(title) => (None, Some(title), None),
+            Content::Reaction { emoji, .. } => (None, None, emoji),
+            _ => (None, None, None),
         };
         let details = message.details.map(|it| *it).unwrap_or_default();
         Self {
@@ -195,6 +263,10 @@ impl From<api::Message> for Message {
             text: Some(text),
             reply_to_sequence: details.reply_to_sequence,
             attachments: convert_items(details.attachments),
+            target_sequence,
+            emoji,
+            edit: details.edit.map(Edit::from),
+            reactions: Some(details.reactions).filter(|it| !it.is_empty()).map(convert_items),
             created_at: Time(message.created_at),
             idempotency_key: message.idempotency_key.map(|key| key.to_string()),
             receipt: None,
@@ -223,6 +295,14 @@ pub(crate) struct ConversationEvent {
     pub(crate) deleted_sequence: Option<u64>,
 }
 
+/// The data of a `peer_position` event: the other member has received or read more of a direct conversation.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct PeerPositionEvent {
+    pub(crate) conversation_id: ConversationId,
+    pub(crate) delivered_sequence: u64,
+    pub(crate) read_sequence: u64,
+}
+
 /// The data of a `gap` event: `backlog_limit` has omitted the records between `after` and `before`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct GapEvent {
@@ -246,6 +326,7 @@ mod tests {
             last_sequence: 0,
             read_sequence: 0,
             unread_count: 0,
+            peer_positions: api::PeerPositions::default(),
             members: None,
         };
         let json = serde_json::to_value(Conversation::from(conversation)).unwrap();

@@ -13,7 +13,7 @@ use zimra_client::api;
 
 pub(crate) use account::{Account, Credentials, Profile, Session};
 pub(crate) use conversation::{
-    Conversation, ConversationEvent, GapEvent, Message, ReadEvent, Role,
+    Conversation, ConversationEvent, GapEvent, Message, PeerPositionEvent, ReadEvent, Role,
 };
 pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
 pub(crate) use media::{Attachment, Media, NewAttachment, Purpose, Upload};

@@ -11,7 +11,18 @@ use zimra_client::api::MediaType;
 use zimra_protocol::limits;
 
 /// The parts of the API that version 0.5.0 lacks.
-const FEATURES: &[&str] = &["attachments", "avatars", "quotes", "resumable_uploads"];
+const FEATURES: &[&str] = &[
+    "attachments",
+    "avatars",
+    "backlog_limit",
+    "edits",
+    "minimal_replies",
+    "positions",
+    "quotes",
+    "reactions",
+    "read_sequence",
+    "resumable_uploads",
+];
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
     OpenApiRouter::new().routes(routes!(get_capabilities))
@@ -37,6 +48,13 @@ struct Limits {
     bio_bytes: usize,
     page_items: u32,
     group_members: usize,
+    /// Of one message.
+    edits: usize,
+    /// The age up to which a message can be edited.
+    edit_age_s: u64,
+    emoji_bytes: usize,
+    /// Of one `PUT /positions`.
+    position_items: usize,
     /// Of one message or post.
     attachments: usize,
     /// Of one attachment.
@@ -68,6 +86,10 @@ async fn get_capabilities(State(client): State<Client>) -> Json<Capabilities> {
             bio_bytes: limits::MAX_BIO_BYTES,
             page_items: limits::MAX_PAGE_ITEMS,
             group_members: limits::MAX_GROUP_MEMBERS,
+            edits: limits::MAX_EDITS,
+            edit_age_s: limits::MAX_EDIT_AGE.as_secs(),
+            emoji_bytes: *limits::EMOJI_BYTES.end(),
+            position_items: limits::MAX_POSITION_UPDATES,
             attachments: limits::MAX_ATTACHMENTS,
             description_bytes: limits::MAX_DESCRIPTION_BYTES,
             media_bytes: limits::MAX_MEDIA_BYTES,

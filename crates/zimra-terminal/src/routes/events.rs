@@ -15,12 +15,14 @@ use tokio::time;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{Event, EventBody};
+use zimra_client::api::{Event, EventBody, PeerPositions};
 use zimra_client::{Client, Error, ErrorCode, EventStream};
 
 use crate::caller::{READ_TIMEOUT, require_token};
 use crate::extract::{Query, create_syntax_problem, get_header};
-use crate::model::{ConversationEvent, ConversationId, Cursor, GapEvent, Message, ReadEvent};
+use crate::model::{
+    ConversationEvent, ConversationId, Cursor, GapEvent, Message, PeerPositionEvent, ReadEvent,
+};
 use crate::problem::{Problem, Result, create_field_problem};
 use crate::stream_compression::{accepts_gzip, compress_stream};
 
@@ -76,8 +78,9 @@ impl EventQuery {
     ),
     responses((
         status = OK, content_type = "text/event-stream",
-        description = "Events named `message` (a Message), `read` (a ReadEvent) and `conversation` \
-            (a ConversationEvent). Without a cursor, `ready` (an empty object) comes first. \
+        description = "Events named `message` (a Message), `read` (a ReadEvent), `conversation` \
+            (a ConversationEvent) and `peer_position` (a PeerPositionEvent). \
+            Without a cursor, `ready` (an empty object) comes first. \
             With `backlog_limit`, `gap` (a GapEvent) names omitted records, and `caught_up` (an empty \
             object) ends the backlog. \
             An `error` event (a Problem) ends the stream.",
@@ -197,6 +200,18 @@ fn format_event(event: Result<Event, Error>) -> String {
         EventBody::Gap { conversation_id, after, before } => {
             let conversation_id = ConversationId(conversation_id);
             ("gap", encode_json(GapEvent { conversation_id, after, before }))
+        }
+        EventBody::PeerPosition { conversation_id, positions } => {
+            let (conversation_id, PeerPositions { delivered_sequence, read_sequence }) =
+                (ConversationId(conversation_id), positions);
+            (
+                "peer_position",
+                encode_json(PeerPositionEvent {
+                    conversation_id,
+                    delivered_sequence,
+                    read_sequence,
+                }),
+            )
         }
         EventBody::CaughtUp => ("caught_up", "{}".to_owned()),
     };

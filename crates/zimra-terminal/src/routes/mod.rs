@@ -1,12 +1,14 @@
 //! The routes under `/v1`. Each handler's attribute is both its route and its OpenAPI entry.
 
 mod accounts;
+mod annotations;
 mod capabilities;
 mod conversations;
 mod events;
 mod graph;
 mod media;
 mod messages;
+mod positions;
 mod posts;
 
 use axum::body::Bytes;
@@ -34,6 +36,8 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(posts::build_router())
         .merge(conversations::build_router())
         .merge(messages::build_router())
+        .merge(annotations::build_router())
+        .merge(positions::build_router())
         .merge(events::build_router())
         .merge(media::build_router())
         .merge(capabilities::build_router())

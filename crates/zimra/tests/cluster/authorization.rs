@@ -21,6 +21,8 @@ const CASES: &str = r#"
 204 404 404 404 404 401 401  DELETE /v1/sessions/$session
 200 200 200 200 200 401 401  GET /v1/accounts/me
 200 200 200 200 200 401 401  PATCH /v1/accounts/me {"bio": "text"}
+200 200 200 200 200 401 401  GET /v1/accounts/me/settings
+200 200 200 200 200 401 401  PATCH /v1/accounts/me/settings {"share_read_position": false}
 200 200 200 200 200 401 401  GET /v1/accounts/$owner
 200 200 200 200 200 401 401  GET /v1/accounts/lookup?handle=owner
 204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change
@@ -48,6 +50,10 @@ const CASES: &str = r#"
 403 404 404 404 403 401 401  POST /v1/conversations/$direct/messages {"text": "text"}
 200 200 200 404 404 401 401  GET /v1/conversations/$group/messages
 200 404 404 404 200 401 401  GET /v1/conversations/$direct/messages
+200 403 404 404 404 401 401  PATCH /v1/conversations/$group/messages/$sequence {"text": "private"}
+200 200 404 404 404 401 401  PUT /v1/conversations/$group/messages/$sequence/reaction {"emoji": "👍"}
+200 200 404 404 404 401 401  DELETE /v1/conversations/$group/messages/$sequence/reaction
+204 204 204 404 404 401 401  PUT /v1/positions {"items": [{"conversation_id": "$group", "read_sequence": 1}]}
 204 403 403 404 404 401 401  DELETE /v1/conversations/$group/messages/$sequence
 204 204 204 404 404 401 401  PUT /v1/conversations/$group/read {"sequence": 1}
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$guest

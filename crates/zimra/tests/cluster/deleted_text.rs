@@ -64,6 +64,11 @@ impl Secrets {
             // Only a short text has a preview, which the other member's cell stores.
             let message = author.post(&path, "preview", json!({"text": SECRET}));
             paths.push(format!("{path}/{}", message["sequence"]));
+            // No request deletes the edits themselves.
+            for (index, path) in paths.iter().rev().take(2).rev().enumerate() {
+                let body = if index == 0 { build_body(SECRET) } else { json!({"text": SECRET}) };
+                author.expect_success("PATCH", path, "", body);
+            }
             wait_until("the reader lists the short text", || {
                 let page = reader.get("/v1/conversations");
                 let mut rows = page["items"].as_array().unwrap().iter();

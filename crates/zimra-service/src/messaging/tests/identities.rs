@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use zimra_protocol::api::{AccountRequest, Operation, Password, Role};
+use zimra_protocol::api::{AccountRequest, Operation, Password, PositionUpdate, Role};
 use zimra_protocol::{IdempotencyKey, PostKey};
 use zimra_social::streams::{ResultKind, StreamKey};
 
@@ -30,9 +30,13 @@ fn list_results(owners: [TestUser; 2]) -> BTreeSet<String> {
 #[test]
 fn stored_results_match_their_golden_file() {
     use crate::media::tests::{build_upload, generate_content};
-    use AccountRequest::{ChangePassword, DeleteAccount, RevokeSession, UpdateProfile};
+
+    use AccountRequest::{
+        ChangePassword, DeleteAccount, RevokeSession, UpdateProfile, UpdateSettings,
+    };
     use ConversationRequest::{
-        AddMember, CreateConversation, DeleteMessage, MarkRead, RemoveMember, SendMessage, SetTitle,
+        AddMember, CreateConversation, DeleteMessage, EditMessage, MarkRead, RemoveMember,
+        SendMessage, SetPositions, SetReaction, SetTitle,
     };
     use PostRequest::{CreatePost, DeletePost, SetBlocked, SetFollowing};
     use zimra_protocol::api::{MediaPurpose, MediaRequest};
@@ -90,6 +94,26 @@ fn stored_results_match_their_golden_file() {
         ("complete_upload", MediaRequest::CompleteUpload { upload_id: upload.upload_id }.into()),
         ("set_avatar", MediaRequest::SetAvatar { media_id: Some(media_id) }.into()),
         ("delete_media", MediaRequest::DeleteMedia { media_id }.into()),
+        (
+            "edit_message",
+            EditMessage { conversation_id: direct_id, sequence: 1, text: text() }.into(),
+        ),
+        (
+            "set_reaction",
+            SetReaction { conversation_id: direct_id, sequence: 1, emoji: None }.into(),
+        ),
+        (
+            "set_positions",
+            SetPositions {
+                items: vec![PositionUpdate {
+                    conversation_id: direct_id,
+                    delivered_sequence: 9,
+                    read_sequence: 1,
+                }],
+            }
+            .into(),
+        ),
+        ("update_settings", UpdateSettings { share_read_position: Some(false) }.into()),
     ];
     let mut golden = zimra_golden::Golden::default();
     for is_suspended in [false, true] {

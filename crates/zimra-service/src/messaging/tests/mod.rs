@@ -1,5 +1,6 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod annotations;
 mod backlog_limits;
 mod busy_streams;
 mod capacity;
@@ -17,6 +18,7 @@ mod lists;
 mod model;
 mod monotonic_reads;
 mod notice_commands;
+mod positions;
 mod previews;
 mod queued_sends;
 mod recovery;

@@ -1,0 +1,176 @@
+//! Editing messages and reacting to them.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::Receipt;
+use zimra_protocol::api::Response;
+use zimra_protocol::limits::EMOJI_BYTES;
+use zimra_protocol::{ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_social::messaging::{
+    AppendAnnotation, Content, FoundEdits, RefuseMessage, decode_annotation, encode_content,
+    get_reach, is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
+};
+use zimra_social::streams::Record;
+
+use super::messages::{AreAllBlocked, build_message, check_peer_if_needed};
+use super::record_cache::cache_record;
+use super::{Membership, ReportedView, commit_view};
+use crate::Service;
+use crate::names::normalize_name;
+use crate::outbox::check_annotation_capacity;
+use crate::records::StoredRecord;
+use crate::validation::{check_text, create_field_error};
+use crate::writes::{Caller, NewRecord, WriteOperation};
+
+/// What a request adds to a message.
+#[derive(Clone, Copy)]
+pub(super) enum Annotation<'a> {
+    Edit(&'a str),
+    Reaction(Option<&'a str>),
+}
+
+/// Asks a conversation's home cell to append an edit or reaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreAnnotation(ConversationKey, NewRecord);
+
+/// The reply to [`StoreAnnotation`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredAnnotation {
+    /// It ends at the record, and counts no deletion that the record does not reflect.
+    report: ReportedView,
+    record: Record,
+    receipt: Receipt,
+}
+
+pub(super) struct AnnotationWrite<'a>(Membership<'a>);
+
+impl<'a> WriteOperation<'a> for AnnotationWrite<'a> {
+    type Input = (ConversationId, u64, Annotation<'a>);
+    type Identity = (ConversationKey, NewRecord);
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (id, target_sequence, annotation): Self::Input,
+    ) -> Result<(Self, Self::Identity), Error> {
+        let membership = Membership::from_caller(caller, id)?;
+        let content = match annotation {
+            Annotation::Edit(text) => {
+                check_text(text)?;
+                Content::Edit { target_sequence, text: text.into() }
+            }
+            Annotation::Reaction(emoji) => Content::Reaction {
+                target_sequence,
+                emoji: emoji.map(normalize_emoji).transpose()?,
+            },
+        };
+        let record = NewRecord::new(caller, encode_content(&content))?;
+        Ok((Self(membership), (membership.conversation, record)))
+    }
+
+    async fn apply_write(
+        self,
+        _: Caller<'a>,
+        (conversation, record): Self::Identity,
+    ) -> Result<Response, Error> {
+        let membership @ Membership { service, .. } = self.0;
+        check_peer_if_needed(membership).await?;
+        let StoredAnnotation { report, record, receipt } = *service
+            .call_cell(conversation.get_home_cell(), StoreAnnotation(conversation, record))
+            .await?;
+        let (sequence, deletion_count) =
+            (report.view.progress.last_sequence, report.view.progress.deletion_count);
+        if conversation.get_home_cell() != membership.caller.cell {
+            cache_record(service, conversation, sequence, &record, deletion_count);
+        }
+        commit_view(membership, &report, vec![sequence])
+            .await
+            .map_err(Error::into_unknown_outcome)?;
+        Ok(Response::Message(build_message(membership, sequence, &record)?, Some(receipt)))
+    }
+}
+
+/// Any symbol passes, so that new emoji work.
+fn normalize_emoji(emoji: &str) -> Result<String, Error> {
+    Error::check_length("emoji", emoji.trim(), EMOJI_BYTES)?;
+    let emoji = normalize_name("emoji", emoji)?;
+    if emoji.is_ascii() || emoji.contains(|it: char| it.is_whitespace() || it.is_ascii_alphabetic())
+    {
+        return Err(create_field_error("emoji", "emoji must be an emoji, such as 👍, and no text"));
+    }
+    Ok(emoji.into())
+}
+
+/// Runs on the holder of the conversation's home cell.
+pub(super) async fn store_annotation(
+    service: &Service,
+    StoreAnnotation(conversation, record): &StoreAnnotation,
+) -> Result<StoredAnnotation, Error> {
+    let (conversation, sender, cell) = (*conversation, record.sender, conversation.get_home_cell());
+    let record = record.clone().into_record(service.host.get_time().wall);
+    let content = decode_annotation(&record).ok_or(ErrorCode::Internal)?;
+    let target_sequence = content.get_target().ok_or(ErrorCode::Internal)?;
+    let includes_edits = matches!(content, Content::Edit { .. });
+    let (target, edits) =
+        read_message(service, conversation, target_sequence, includes_edits).await?;
+    let target = target.filter(is_live_message).map(|it| (it.sender, it.created_at));
+    let recipients =
+        list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
+    let is_blocked = !recipients.is_empty()
+        && service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await?;
+    check_annotation_capacity(service, conversation)?;
+    let stream = conversation.into();
+    let StoredRecord { sequence, record, receipt } = if is_blocked {
+        service.append_record(stream, record, None, RefuseMessage).await?
+    } else {
+        let build_command = |append| AppendAnnotation { append, target, edits: edits.clone() };
+        service.append_record(stream, record, None, build_command).await?
+    };
+    let mut report =
+        ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, sender)
+            .map_err(Error::into_unknown_outcome)?;
+    report.view.progress.last_sequence = sequence;
+    if record.get_payload().is_some() {
+        report.view.progress.deletion_count = edits.deletion_count;
+    }
+    Ok(StoredAnnotation { report, record, receipt })
+}
+
+/// Returns the record `sequence`, and with `includes_edits` its edits, after at most one round trip to
+/// the archive. It runs on the holder of the conversation's home cell.
+pub(super) async fn read_message(
+    service: &Service,
+    conversation: ConversationKey,
+    sequence: u64,
+    includes_edits: bool,
+) -> Result<(Option<Record>, FoundEdits), Error> {
+    let (start, reach) = {
+        let state = service.host.read_cell(conversation.get_home_cell())?;
+        (FoundEdits::from_state(&state, conversation), get_reach(&state, conversation))
+    };
+    let checked_sequence = start.checked_sequence;
+    let last_sequence =
+        sequence.saturating_add(if includes_edits { reach.edit_distance } else { 0 });
+    let mut records = match sequence <= checked_sequence {
+        true => {
+            service
+                .read_records(conversation.into(), sequence..=last_sequence.min(checked_sequence))
+                .await?
+        }
+        false => Vec::new(),
+    };
+    let sequences =
+        records.iter().filter(|(_, it)| is_edit_of(it, sequence)).map(|it| it.0).collect();
+    records.retain(|it| it.0 == sequence);
+    Ok((records.pop().map(|it| it.1), FoundEdits { sequences, ..start }))
+}
+
+/// Runs `write`, which proposes the result of [`read_message`], until that was still current.
+pub(super) async fn repeat_while_outdated<T>(
+    write: impl AsyncFn() -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        match write().await {
+            Err(error) if is_outdated_error(&error) => {}
+            result => return result,
+        }
+    }
+}
