@@ -34,6 +34,7 @@ I had expected twice that. On a light fleet the outbox's tasks alone were 7%, wh
 | No search of the unused rows if the sender has read the row | 4.8% of `compare`'s batched sends | |
 | An index of the streams of refusals | 2.4% of those | 16 bytes for each such stream |
 | A slab of running writes instead of a map | 1.1% of those | A repeat after a suspension scans it. |
+| The members' status is prefetched with a direct message | Not measured; `append_message` itself had 2.3% of those, which I took for that cache miss | |
 | Previews are prefetched with their notices | Applying them fell from 1.0% to 0.7% of the 70 cells, the prefetch included; within the noise | |
 
 The percentages are shares of samples in one local profile before the change, of functions that are absent or negligible in one after it.
@@ -63,8 +64,8 @@ fail or omit its numbers, which was [a bug](open-intent-failed-a-list.md). Two c
 
 | Route | Median before, ms | Change |
 |---|--:|---|
-| Sign-up | 157-189 | The lookup of the handle shares the round trip of the rate limit. |
-| Password change | 101-117 | Its three hashes run at the same time. |
+| Sign-up | 157-189 | The lookup of the handle shares the round trip of the rate limit. **No gain is measurable** in `dev` (171 against 169), where that round trip is short. |
+| Password change | 101-117 | Its three hashes run at the same time: from 114 to 60, with both builds running together. |
 | Sign-in | 79-83 | None. Each of its four steps needs the result of the one before. |
 | Follow | 37-67 | None. About a third is the optional wait for the follower count. |
 
