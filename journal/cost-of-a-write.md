@@ -22,7 +22,7 @@ Those sends had 1,721 message notices, and their 123 posts had 2,645. The first 
 change to notices can halve the proposals. Tasks are 1,250 requests, 975 calls and 340 of the service. Commands are only 1.4 of the 7 MB of log; checkpoints and padding are the rest.
 
 A profile with call graphs put all request handlers, calls, event streams and the outbox at 8% of that cluster's CPU time, and applying commands at 5%.
-I had expected twice that. On a light fleet the outbox's tasks alone were 7%, which led to the [aggregator](notice-aggregator.md).
+I had expected twice that. On a light fleet the outbox's tasks alone were 7%, which led to a failed experiment with an [aggregator](notice-aggregator.md).
 
 ## Changes
 

@@ -1,5 +1,7 @@
 # An aggregator for post notices
 
+**It saved no CPU time, and was removed.** Commit 040f630d has it.
+
 ## Problem
 
 A post has followers under about a dozen satellites. Each worker called each of them in every tick, so on a fleet at a few percent of the peak
@@ -35,3 +37,22 @@ Retries, steps with over 512 notices and steps with under six destinations go di
 | Calls of post notices between satellites | 714 | 398 |
 | Interactive frames | 8,275 | 7,679 |
 | Median feed lag, ms, in buckets of 25% | 444 | 555 |
+
+`peak.toml` at scale 0.02 through city gateways for 30 s, on a quiet 32-core machine. Each column is one run, and such runs differ by up to 7%.
+
+| | Direct | Aggregator |
+|---|--:|--:|
+| Operations per core-second | 2,666 | 2,631 |
+| For each operation: calls; frames; tasks | 0.44; 1.63; 0.91 | 0.33; 1.54; 0.81 |
+| Context switches for each operation | 3.03 | 3.13 |
+| Senders' calls of post notices | 284,000 | 53,000 |
+| Opened connections | 3,221 | 7,315 |
+| Memory of connections, GB | 2.8 | 1.5 |
+| Feed lag p99, ms | 694 | 867 |
+
+## Decision
+
+I had expected 5-10% of the CPU time, from a cost for each call. But a light fleet's cost follows its wake-ups. My explanation is that the direct calls of one tick
+already share theirs, while the aggregator adds a phase, wakes idle satellites and opens connections. An unproven gain is not worth later posts and another satellite that can delay them.
+
+It may pay from about a tenth of the peak, where satellites are awake anyway. That is not measured.

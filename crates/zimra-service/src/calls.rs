@@ -86,8 +86,8 @@ pub enum WorkerReply {
 impl WorkerReply {
     /// Returns whether no user waits for this reply, so that it can wait for a shared frame.
     pub fn is_deferrable(&self) -> bool {
-        use outbox::WorkerReply::{Aggregate, CommitNow, RelayOnTick};
-        matches!(self, Self::Outbox(Aggregate(it) | CommitNow(it) | RelayOnTick(it)) if it.is_deferrable())
+        use outbox::WorkerReply::{CommitNow, RelayOnTick};
+        matches!(self, Self::Outbox(CommitNow(it) | RelayOnTick(it)) if it.is_deferrable())
     }
 }
 

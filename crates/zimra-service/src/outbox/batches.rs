@@ -105,20 +105,10 @@ impl Batch {
         timeout: Duration,
     ) -> Vec<(u32, bool)> {
         let options = CallOptions { timeout, ..CallOptions::default() };
-        self.send_with(async |envelopes| {
-            Some(service.call_worker(to, build_call(envelopes), options).await.ok()?.failed_indexes)
-        })
-        .await
-    }
-
-    /// Like [`Self::send_call`], with a function that returns any [`Report::failed_indexes`].
-    pub(super) async fn send_with(
-        self,
-        send_envelopes: impl AsyncFnOnce(Vec<Envelope>) -> Option<Vec<u32>>,
-    ) -> Vec<(u32, bool)> {
-        let failed_indexes = send_envelopes(self.envelopes).await;
-        let is_committed =
-            |index| failed_indexes.as_ref().is_some_and(|it| it.binary_search(&index).is_err());
+        let report = service.call_worker(to, build_call(self.envelopes), options).await;
+        let is_committed = |index| {
+            report.as_ref().is_ok_and(|it| it.failed_indexes.binary_search(&index).is_err())
+        };
         self.notice_indexes.into_iter().zip((0..).map(is_committed)).collect()
     }
 }

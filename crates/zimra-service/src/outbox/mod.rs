@@ -6,9 +6,6 @@
 //! settles them lazily.
 
 mod age;
-mod aggregator;
-#[cfg(test)]
-mod aggregator_tests;
 #[cfg(test)]
 mod backlog_tests;
 mod batches;
@@ -55,7 +52,6 @@ const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
 
 pub(crate) struct WorkerState {
     pumps: [Pump; 2],
-    aggregator: aggregator::Aggregator,
     receiver: Receiver,
     commits: commits::Commits,
     handler: &'static dyn EnvelopeHandler,
@@ -63,8 +59,8 @@ pub(crate) struct WorkerState {
 
 impl WorkerState {
     pub(crate) fn new(handler: &'static dyn EnvelopeHandler) -> Self {
-        let (aggregator, receiver, commits) = Default::default();
-        Self { pumps: DeliveryClass::ALL.map(Pump::new), aggregator, receiver, commits, handler }
+        let (receiver, commits) = Default::default();
+        Self { pumps: DeliveryClass::ALL.map(Pump::new), receiver, commits, handler }
     }
 
     fn get_pump(&self, class: DeliveryClass) -> &Pump {

@@ -17,13 +17,12 @@ use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
 use super::MAX_BUFFERED_BYTES;
 use super::age::commit_age;
-use super::aggregator::{select_aggregator, send_through_aggregator};
 use super::batches::{Batch, Batches};
 use super::budget::get_step_cost;
 use super::receiver::{CommitNow, RelayOnTick, get_call_timeout};
 use super::source::{SettleTrigger, Source};
 use super::step::Step;
-use super::ticker::{BULK_INTERVAL, BULK_PHASES, INTERACTIVE_INTERVAL, Ticker};
+use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL, Ticker};
 use crate::{RETRY_DELAY, Service};
 
 #[derive(Clone, Copy, Default)]
@@ -67,13 +66,13 @@ fn insert_first(cells: &RefCell<BTreeSet<CellId>>, cell: CellId) -> bool {
 
 impl Pump {
     pub(super) fn new(class: DeliveryClass) -> Self {
-        let ticker = match class {
-            DeliveryClass::Interactive => Ticker::new(INTERACTIVE_INTERVAL, Duration::ZERO),
-            DeliveryClass::Bulk => Ticker::new(BULK_INTERVAL, BULK_PHASES[0]),
+        let interval = match class {
+            DeliveryClass::Interactive => INTERACTIVE_INTERVAL,
+            DeliveryClass::Bulk => BULK_INTERVAL,
         };
         Self {
             class,
-            ticker,
+            ticker: Ticker::new(interval, Duration::ZERO),
             sources: RefCell::default(),
             ready_cells: RefCell::default(),
             delayed_cells: RefCell::default(),
@@ -149,16 +148,14 @@ impl Pump {
     fn send_step(&self, service: &Service, mut step: Step) {
         let (class, envelopes) = (self.class, std::mem::take(&mut step.envelopes));
         let holders = std::mem::take(&mut step.holders);
-        let local_satellite = service.address.satellite;
-        // Retries and full windows need each destination's result as soon as it is known.
-        if class == DeliveryClass::Bulk && !step.is_awaited {
-            step.aggregator = select_aggregator(service, &envelopes, holders.values().copied());
-        }
-        let batches = Batches::new(&envelopes, local_satellite, |cell| {
-            let (satellite, layout) = (holders[&cell], service.cluster.get_worker_layout());
-            let worker = if class == DeliveryClass::Bulk { 0 } else { cell.select_worker(layout) };
-            let aggregator = step.aggregator.filter(|_| satellite != local_satellite);
-            aggregator.unwrap_or(WorkerAddress { satellite, worker })
+        let batches = Batches::new(&envelopes, service.address.satellite, |cell| WorkerAddress {
+            satellite: holders[&cell],
+            worker: match class {
+                DeliveryClass::Interactive => {
+                    cell.select_worker(service.cluster.get_worker_layout())
+                }
+                DeliveryClass::Bulk => 0,
+            },
         });
         let batches = Vec::from_iter(batches.into_calls());
         let size_bytes: usize = batches.iter().map(|(_, batch)| batch.size_bytes).sum();
@@ -175,9 +172,6 @@ impl Pump {
         let results = match self.class {
             DeliveryClass::Interactive => {
                 batch.send_call(service, to, |it| CommitNow(it, step.is_awaited), timeout).await
-            }
-            DeliveryClass::Bulk if step.aggregator == Some(to) => {
-                Box::pin(send_through_aggregator(service, to, batch)).await
             }
             DeliveryClass::Bulk => {
                 batch.send_call(service, to, |it| RelayOnTick(it, step.is_awaited), timeout).await

@@ -3,7 +3,7 @@
 //! Interactive envelopes go straight to the worker of their cells, except that one worker relays
 //! those that share an attachment. Bulk envelopes cross once to the satellite's first worker, which
 //! relays them on its tick. So a cell commits the bulk notices of all senders together, once in each
-//! interval. An [aggregator](super::aggregator) gathers them in the same way, one tick before that.
+//! interval.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -20,7 +20,7 @@ use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
 use super::commits::{CELL_TIMEOUT, commit_envelopes, propose_notices};
 use super::envelope::Envelope;
-use super::ticker::{BULK_INTERVAL, BULK_PHASES, Ticker};
+use super::ticker::{BULK_INTERVAL, Ticker};
 use crate::Service;
 
 /// Returns the timeout of the call that sends notices of `class`. It allows one interval each for
@@ -32,15 +32,6 @@ pub(crate) fn get_call_timeout(class: DeliveryClass) -> Duration {
         DeliveryClass::Bulk => CELL_TIMEOUT + 3 * BULK_INTERVAL,
     }
 }
-
-/// Returns the timeout of an [`Aggregate`], which outlasts its tick and the calls that it makes.
-pub(super) fn get_aggregation_timeout() -> Duration {
-    get_call_timeout(DeliveryClass::Bulk) + 3 * BULK_INTERVAL / 2
-}
-
-/// Bulk envelopes for the cells of any satellites. Without any, it is a probe.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Aggregate(pub(super) Vec<Envelope>);
 
 /// Envelopes for the cells of the receiving satellite, usually all of one worker, and
 /// [`Report::is_awaited`].
@@ -70,7 +61,6 @@ define_requests! {
     Outbox: WorkerCall -> WorkerReply {
         CommitNow -> Report,
         RelayOnTick -> Report,
-        Aggregate -> Report,
     }
 }
 
@@ -80,20 +70,15 @@ define_requests! {
     }
 }
 
-/// Where a worker passes the bulk envelopes of a tick.
-#[derive(Clone, Copy)]
-enum Hop {
-    Satellites,
-    Workers,
+pub(super) struct Receiver {
+    ticker: Ticker,
+    pending: RefCell<PendingCalls>,
 }
-
-/// The ticker and the calls that wait for it, by [`Hop`].
-pub(super) struct Receiver([(Ticker, RefCell<PendingCalls>); 2]);
 
 impl Default for Receiver {
     fn default() -> Self {
-        let [_, phases @ ..] = BULK_PHASES;
-        Self(phases.map(|phase| (Ticker::new(BULK_INTERVAL, phase), RefCell::default())))
+        // Half an interval after the senders' tick allows for the longest route and clock offsets.
+        Self { ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2), pending: RefCell::default() }
     }
 }
 
@@ -120,12 +105,8 @@ pub(crate) async fn handle_worker_call(
             Ok(WorkerReply::CommitNow(Report { failed_indexes, is_awaited }))
         }
         WorkerCall::RelayOnTick(RelayOnTick(ref envelopes, is_awaited)) => {
-            let failed_indexes = relay_on_tick(service, Hop::Workers, envelopes).await?;
+            let failed_indexes = relay_on_tick(service, envelopes).await?;
             Ok(WorkerReply::RelayOnTick(Report { failed_indexes, is_awaited }))
-        }
-        WorkerCall::Aggregate(Aggregate(ref envelopes)) => {
-            let failed_indexes = relay_on_tick(service, Hop::Satellites, envelopes).await?;
-            Ok(WorkerReply::Aggregate(Report { failed_indexes, is_awaited: envelopes.is_empty() }))
         }
     }
 }
@@ -142,14 +123,10 @@ pub(crate) async fn handle_cell_call(
 }
 
 /// Relays `envelopes` together with those of the other calls of this tick.
-async fn relay_on_tick(
-    service: &Service,
-    hop: Hop,
-    envelopes: &[Envelope],
-) -> Result<Vec<u32>, Error> {
+async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<u32>, Error> {
     let (waiter, failed_indexes) = oneshot::channel();
     let (is_first_call, indexes) = {
-        let mut pending = service.outbox.receiver.0[hop as usize].1.borrow_mut();
+        let mut pending = service.outbox.receiver.pending.borrow_mut();
         if pending.size_bytes >= MAX_BUFFERED_BYTES {
             return Err(Error::new(ErrorCode::Overloaded, "the buffer of bulk notices is full"));
         }
@@ -162,13 +139,10 @@ async fn relay_on_tick(
     };
     if is_first_call {
         service.spawn_task(async move |service| {
-            let (ticker, pending) = &service.outbox.receiver.0[hop as usize];
-            ticker.wait_for_tick(&service).await;
-            let PendingCalls { envelopes, waiters, .. } = pending.take();
-            let failed_indexes = Rc::<[_]>::from(match hop {
-                Hop::Satellites => forward_envelopes(&service, &envelopes).await,
-                Hop::Workers => relay_envelopes(&service, &envelopes, true).await,
-            });
+            let buffer = &service.outbox.receiver;
+            buffer.ticker.wait_for_tick(&service).await;
+            let PendingCalls { envelopes, waiters, .. } = buffer.pending.take();
+            let failed_indexes = Rc::<[_]>::from(relay_envelopes(&service, &envelopes, true).await);
             for waiter in waiters {
                 // A call that was cancelled needs no result.
                 let _ = waiter.send(failed_indexes.clone());
@@ -188,21 +162,7 @@ async fn relay_envelopes(service: &Service, envelopes: &[Envelope], is_awaited: 
     let timeout = get_call_timeout(DeliveryClass::Interactive);
     let calls = (batches.into_calls())
         .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, is_awaited), timeout));
-    list_failed_indexes(join_all(calls).await)
-}
-
-/// Sends bulk `envelopes` to the satellites of their cells. Returns the [`Report::failed_indexes`].
-pub(super) async fn forward_envelopes(service: &Service, envelopes: &[Envelope]) -> Vec<u32> {
-    let route_cell = |cell| WorkerAddress { satellite: service.host.locate_cell(cell), worker: 0 };
-    let timeout = get_call_timeout(DeliveryClass::Bulk);
-    // Few frames go to an aggregator, so a deferred reply would share none.
-    let calls = (Batches::new(envelopes, service.address.satellite, route_cell).into_calls())
-        .map(|(to, batch)| batch.send_call(service, to, |it| RelayOnTick(it, true), timeout));
-    list_failed_indexes(join_all(calls).await)
-}
-
-fn list_failed_indexes(results: Vec<Vec<(u32, bool)>>) -> Vec<u32> {
-    let results = results.into_iter().flatten();
+    let results = join_all(calls).await.into_iter().flatten();
     let failures = results.filter(|(_, is_committed)| !is_committed);
     let mut indexes = Vec::from_iter(failures.map(|(index, _)| index));
     indexes.sort_unstable();

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::{CellId, MonotonicTime, SatelliteId, WorkerAddress};
+use zimra_protocol::{CellId, MonotonicTime, SatelliteId};
 use zimra_social::CellState;
 use zimra_social::outbox::DeliveryClass;
 
@@ -32,8 +32,6 @@ pub(super) struct Step {
     pub(super) is_awaited: bool,
     /// The probable holder of each destination.
     pub(super) holders: FxHashMap<CellId, SatelliteId>,
-    /// The worker that gets the notices for other satellites, unless they are sent directly.
-    pub(super) aggregator: Option<WorkerAddress>,
     deliveries: Vec<SentDelivery>,
     /// For each notice of `envelopes` in order, the index of its delivery and its destination.
     notices: Vec<(usize, CellId)>,

@@ -13,7 +13,7 @@ use crate::testing::user::{DHAKA, LAGOS, TestUser};
 use crate::testing::{NetworkFaults, TestCluster};
 
 /// Signs up users in distinct cells. The first `author_count` are followed by the others.
-pub(super) fn create_users(
+fn create_users(
     cluster: &TestCluster,
     author_count: usize,
     follower_count: usize,
@@ -32,7 +32,7 @@ pub(super) fn create_users(
     [authors, followers]
 }
 
-pub(super) fn create_post(author: &TestUser) {
+fn create_post(author: &TestUser) {
     author
         .execute(PostRequest::CreatePost {
             text: "text".into(),
@@ -42,7 +42,7 @@ pub(super) fn create_post(author: &TestUser) {
         .unwrap();
 }
 
-pub(super) fn count_feed_posts(user: &TestUser) -> usize {
+fn count_feed_posts(user: &TestUser) -> usize {
     match user.execute(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 200 }) {
         Ok(Response::Feed(page)) => page.items.decode().unwrap().len(),
         result => panic!("expected a feed, got {result:?}"),
@@ -54,11 +54,11 @@ fn count_unsettled_entries(author: &TestUser) -> usize {
     state.outbox.get_queue(DeliveryClass::Bulk).list_entries(0).count()
 }
 
-pub(super) fn get_counters(author: &TestUser) -> Counters {
+fn get_counters(author: &TestUser) -> Counters {
     author.cluster.get_holder(author.key.cell).outbox.get_pump(DeliveryClass::Bulk).get_counters()
 }
 
-pub(super) fn get_backlog_age(author: &TestUser) -> Duration {
+fn get_backlog_age(author: &TestUser) -> Duration {
     author.cluster.get_holder(author.key.cell).get_outbox_age(author.key.cell)
 }
 

@@ -11,10 +11,6 @@ use crate::Service;
 pub(super) const INTERACTIVE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval of the bulk class, on the sender and on the receiver.
 pub(crate) const BULK_INTERVAL: Duration = Duration::from_millis(400);
-/// The phases of that interval at which senders, aggregators and receivers pass their notices on. Each
-/// gap allows for the route and for clock offsets.
-pub(super) const BULK_PHASES: [Duration; 3] =
-    [Duration::from_millis(270), Duration::ZERO, Duration::from_millis(200)];
 
 /// Ticks that are aligned on the wall clock, so that the batches of many workers share wake-ups and
 /// log syncs. No timer runs unless a batch is waiting.
