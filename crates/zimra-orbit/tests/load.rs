@@ -72,8 +72,12 @@ fn owner_of_either_heading_is_visible_from_its_whole_zone_and_hands_off_to_a_nei
 fn cells_of_a_zone_hand_off_together() {
     let centre = "19.07,72.88".parse::<Location>().unwrap().to_cell().get_centre_cell(3);
     let city = CellIndex::try_from(centre.to_h3()).unwrap().parent(Heading::RESOLUTION).unwrap();
-    for (zone_resolution, expected_count) in [(3, 1), (4, 7), (5, 49)] {
-        let schedule = build_schedule(zone_resolution);
+    for (zone_resolution, owner_resolution, expected_count) in
+        [(3, 5, 1), (4, 5, 7), (5, 5, 49), (5, 3, 1), (5, 4, 7)]
+    {
+        let parameters =
+            ScheduleParameters { zone_resolution, owner_resolution, ..Default::default() };
+        let schedule = Schedule::new(parameters).unwrap();
         let cells = city.children(h3o::Resolution::Five).map(|it| CellId::from_h3(it.into()));
         let handoffs: BTreeSet<_> =
             cells.map(|cell| schedule.get_tenure(cell, START).end).collect();

@@ -311,11 +311,16 @@ impl Runner {
     fn advance_workers(&mut self, now: Now) {
         let Self { satellite, components: Components { workers, .. }, output, .. } = self;
         for pass in 1..=MAX_PASS_COUNT {
+            let mut has_advanced = false;
             for worker in workers.iter_mut() {
                 let timeout = worker.core.poll_timeout().filter(|_| pass == 1);
                 if worker.has_input() || timeout.is_some_and(|it| it <= now.monotonic) {
                     worker.advance_core(now, output);
+                    has_advanced = true;
                 }
+            }
+            if !has_advanced {
+                break;
             }
             let has_output = !output.log_submissions.is_empty() || !output.link_messages.is_empty();
             let rounds =

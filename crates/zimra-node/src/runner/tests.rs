@@ -129,6 +129,25 @@ fn serve_client<T: Send>(runner: &mut Runner, run_client: impl FnOnce() -> T + S
 }
 
 #[test]
+fn terminals_are_read_once_per_request_interval_while_messages_start_turns() {
+    const INTERVAL: Duration = Duration::from_millis(50);
+    let (_root, mut runner, connector) = start_satellite();
+    let mut client = serve_client(&mut runner, || Client::connect(&connector));
+    runner.event_loop.pacer = Pacer::new(Duration::ZERO, INTERVAL);
+    let start = read_monotonic_clock();
+    // The four connections send in turn. A message starts a turn at once, and reads none of them.
+    thread::scope(|scope| {
+        let pings = scope.spawn(|| client.exchange_pings(1));
+        while !pings.is_finished() {
+            runner.satellite.links.mailbox.request_turn();
+            runner.run_turn(None).unwrap();
+            assert!(read_monotonic_clock() - start < TIMEOUT, "no pong after {TIMEOUT:?}");
+        }
+    });
+    assert!(read_monotonic_clock() - start >= 2 * INTERVAL);
+}
+
+#[test]
 fn links_and_then_half_of_the_workers_leave_under_load_and_return_once_light() {
     let (_root, mut runner, connector) = start_satellite();
     let mut client = serve_client(&mut runner, || Client::connect(&connector));
