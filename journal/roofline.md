@@ -61,3 +61,40 @@ Three conclusions:
 3. Twice Valkey's rate for batched inline pages would be about 4.5 us a page, below the floor of a
    design that stores each post once. Passing it needs contiguous pages, that is, a copy for each
    reader.
+
+## A whole fleet
+
+At scale 0.02, 166 owners serve 49,000 operations a second on 17 cores: 345 us each, of which worker threads use 193 in user space and 88 in the kernel, and log threads 43.
+A small cluster with the same load for each owner (32 satellites, four workers, no link-time optimization, a busy machine) divides that by cause:
+
+| Cause | Events an operation | Share of the CPU time |
+|---|--:|--:|
+| Frames between satellites: TLS, system calls, bundles | 1.7 control, 0.35 others | 24% |
+| Syncs, with the log thread's wake-up | 0.39, with 4.6 context switches each | 14% |
+| Waits and the fixed work of a turn | 1.1 | 10% |
+| The engine: decoding, validating, appending, confirming | 0.93 proposals on three replicas | 13% |
+| Applying commands | the same | 6% |
+| Requests, the outbox and terminals' sockets | | the rest |
+
+Simultaneous clusters with other settings show what fewer events can give. Each is one run, and the latencies are inflated by the machine's load.
+
+| Setting | CPU time, us | Context switches; syncs; control frames | Feed load p50, ms |
+|---|--:|---|--:|
+| Polls every 3 ms, rounds every 12 (0c4d2b8) | 709 | 3.7; 0.40; 1.83 | 24 |
+| One worker | 656 | 3.7; 0.40; 1.76 | 25 |
+| Polls every 7 ms | 584 | 2.8; 0.35; 1.49 | 32 |
+| Polls every 10 ms, rounds every 30 | 495 | 2.1; 0.25; 1.26 | 39 |
+
+So the cost is about 30% fixed and 70% proportional to context switches, and settings that miss every latency target save only 30%.
+A feed load's 25 ms leave a wait of about 8 ms, so an owner with steady traffic needs 125 exchanges with its follower a second, whatever its load.
+One wake-up for each exchange on 220 satellites and today's 10,000 syncs are 1.5 context switches an operation, against 3. By that fit the floor is 225 us.
+**Twice the rate of 0.5.0, which is 172 us, needs half of the fixed part as well.** At scale 0.05 an overloaded fleet used 190 us.
+
+| Design | Result |
+|---|---|
+| The 2,750 hot functions linked next to each other; the code in huge pages (20 MB seen mapped); both | 416, 405 and 391 us against 408, in one simultaneous run. Not kept. |
+| The heap in huge pages from the start | 506 against 559 us, in one run. Not kept, because of an idle satellite's memory. |
+| Each satellite locks its polls to its predecessor's, and wakes once in 8 ms | Not built; an estimated 15-20%. A late wake-up anywhere in the chain costs a whole period, which the feed load's p99 has no room for. A grid on the wall clock would need offsets under 1 ms, not 50. |
+| One log for the cells of a zone | Not built. Groups already share frames and syncs, so it could save only part of the engine's 13%, and it changes the stored format. |
+| The follower's confirmation waits for its acknowledgement, and shares its frame | Not built; an estimated 5%, for a sync's time in every read. |
+| The worker syncs by itself | Not built; an estimated 7%. A stalled disk would stop reads and heartbeats. |
