@@ -1,5 +1,7 @@
 # Huge pages for busy satellites only
 
+[allocator-overhead.md](allocator-overhead.md) later reduced the reserve.
+
 ## Problem
 
 A busy worker's profile is flat: hundreds of functions each wait for one or two cache misses. In a virtual machine a

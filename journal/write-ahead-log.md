@@ -1,6 +1,6 @@
 # One write-ahead log per satellite, with checkpoints inside it
 
-Later changes are in [failed-syncs.md](failed-syncs.md), [deleted-text.md](deleted-text.md) and [disk-cost.md](disk-cost.md).
+Later changes are in [failed-syncs.md](failed-syncs.md), [deleted-text.md](deleted-text.md), [disk-cost.md](disk-cost.md) and [unpadded-log.md](unpadded-log.md).
 
 ## Problem
 

@@ -2,6 +2,7 @@
 //!
 //! A satellite fills gigabytes over a city and is idle a few minutes later. jemalloc's background
 //! thread returns the freed pages to the operating system then, without involving a worker.
+//! See journal/allocator-overhead.md.
 
 use tikv_jemallocator::Jemalloc;
 use zimra_node::TaggingAllocator;
