@@ -22,6 +22,16 @@ and an eighth of the sends also crossed planes.
 | 8a03b23 | 26.5; 69; 73 | 25.7 | 1,591 | 2.82; 0.46 |
 | The first two changes | 24.4; 49.6; 52.3 | 24.8 | 1,754 | 2.51; 0.45 |
 
+**The gain of the request interval is not established.** Simultaneous small clusters on a machine with a load average near 80, where a round trip took over 20 ms:
+
+| `request_interval_ms` | CPU time an operation, us | Context switches; control frames | Feed load p50, ms |
+|--:|--:|---|--:|
+| 0 | 636 | 3.97; 1.56 | 50 |
+| 7 | 626 | 3.83; 1.52 | 53 |
+| 14 | 606 | 3.82; 1.51 | 57 |
+
+The run queues there already batched more than the interval does. I expected a third fewer control frames on a quiet machine. The check of waiting reads was not measured alone.
+
 ## Costs
 
 - **The benchmark's cities are exactly the cells of resolution 3,** so none of its local conversations crosses a zone's border. Real
@@ -35,5 +45,6 @@ and an eighth of the sends also crossed planes.
 
 - **Ending pauses for control frames undid the batching of a saturated machine.** In a pair of simultaneous small clusters at a load average over 200, it raised
   context switches an operation from 2.3 to 3.2, and CPU time from 520 to 600 us. A thread whose interval is stretched now keeps its pauses.
+- **Removing the pacer's burst** was meant to spare quiet satellites a wake-up when an emulated frame reaches the socket. Context switches rose from 3.9 to 4.4 an operation.
 - **The other schedule exposed a gap in the search for a cell.** A holder that stays behind while it tries a vacant plane was in no window. A search now also asks the three previous owners.
 - **The confirmation cannot share a round with the first commit,** even on one satellite. The entry would be in the holder's log before the sender's lease is confirmed, and could commit later.
