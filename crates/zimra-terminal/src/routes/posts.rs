@@ -30,8 +30,10 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct PostBody {
-    /// At most 16 KiB of UTF-8. It may be empty or absent only with `attachments`.
+    /// At most 16 KiB of UTF-8. It may be empty only with `attachments`.
+    // Generated constructors take the required fields first, so this one keeps its position.
     #[serde(default)]
+    #[schema(required)]
     text: String,
     #[serde(default)]
     #[schema(max_items = 4)]
