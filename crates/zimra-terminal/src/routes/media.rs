@@ -94,7 +94,8 @@ struct UploadBody {
     /// One of the `content_types` of `/v1/capabilities`.
     #[schema(example = "image/jpeg")]
     content_type: String,
-    #[schema(minimum = 1, maximum = 1_048_576)]
+    /// At most `media_bytes` of `/v1/capabilities`.
+    #[schema(minimum = 1)]
     byte_count: u64,
     /// The SHA-256 hash of the file, in hexadecimal.
     #[schema(pattern = "^[0-9A-Fa-f]{64}$")]
