@@ -206,7 +206,9 @@ async fn run_ticks(service: &Service) {
                 has_passed(inspection_interval)
                     || has_retired_holder(service, state, number)
                     || partition.tail_bytes > MAX_TAIL_BYTES
-                    || (has_passed(erasure_interval) && has_pending_erasure(state, number))
+                    || (has_passed(erasure_interval)
+ // A file is on the holders before its record is, and so is deleted without an erasure.
+ && (has_pending_erasure(state, number) || state.streams.has_unarchived_media(number)))
             });
         }
         previous_time = time;

@@ -167,9 +167,14 @@ impl Streams {
 
     /// Returns whether the holders of the partition `number` may have a batch or a file of it.
     pub fn has_archived_data(&self, number: u32) -> bool {
-        let mut tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(number)));
         self.get_partition(number).is_some_and(|partition| partition.get_last_version() > 0)
-            || tails.any(|tail| tail.stream.is_media())
+            || self.has_unarchived_media(number)
+    }
+
+    /// Returns whether the tail of the partition `number` has a record of a file. It scans all streams.
+    pub fn has_unarchived_media(&self, number: u32) -> bool {
+        let mut tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(number)));
+        tails.any(|tail| tail.stream.is_media() && tail.has_records())
     }
 
     /// Lists the deleted records of `partition` whose payload the archive may still have.

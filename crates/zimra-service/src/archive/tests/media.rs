@@ -228,3 +228,15 @@ fn loss_of_every_copy_of_a_file_does_not_stop_the_archiving_of_text() {
     (0..3).for_each(|index| chat.restart_and_confirm(index));
     assert_eq!(chat.user.read_file(media_id), Err(ErrorCode::NotFound));
 }
+
+#[test]
+fn unarchived_file_leaves_within_a_retention_that_is_shorter_than_an_inspection() {
+    let cluster = TestCluster::with_config(|config| config.deleted_text_retention_s = 4);
+    let chat = Chat::new(&cluster);
+    for seed in 0..5 {
+        let (media_id, _) = chat.upload_file(seed);
+        chat.user.execute(MediaRequest::DeleteMedia { media_id }).unwrap();
+        cluster.advance_time(Duration::from_secs(4));
+        assert_eq!(list_file_holders(&cluster), []);
+    }
+}
