@@ -43,13 +43,13 @@ mod threads;
 mod worker;
 
 use std::convert::Infallible;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use zimra_config::DataDirectory;
 use zimra_protocol::{MemoryPart, SatelliteId};
-use zimra_transport::{Listener, ProbeResponder, Prober, Service};
+use zimra_transport::{Listener, Service};
 
 pub use crate::memory::TaggingAllocator;
 use crate::satellite::Satellite;
@@ -71,11 +71,10 @@ pub fn run(
     let (threads, failures) = Threads::new();
     let (satellite, records) = Satellite::open(directory, cluster, id, threads)?;
     satellite.start_initial_workers(records);
-    let (listener, responder) = bind_port(&satellite)?;
-    satellite.threads.spawn_thread("liveness", {
-        let satellite = satellite.clone();
-        move || liveness::serve_probes(&satellite, responder)
-    });
+    let listener = bind_listener(&satellite)?;
+    if let Err(error) = liveness::start_probes(&satellite) {
+        tracing::warn!(%error, "cannot bind a UDP port, so a shortage of CPU time can cause elections");
+    }
     satellite.threads.spawn_thread("listener", {
         let satellite = satellite.clone();
         move || dispatch_sockets(&satellite, listener)
@@ -103,15 +102,9 @@ fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Resul
     }
 }
 
-fn bind_port(satellite: &Satellite) -> Result<(Listener, ProbeResponder)> {
+fn bind_listener(satellite: &Satellite) -> Result<Listener> {
     let (host, port) = satellite.cluster.get_address(&satellite.schedule, satellite.id);
-    let network = &satellite.network;
-    let bind_sockets = || {
-        let sockets = (Listener::bind(network.clone())?, ProbeResponder::bind(network.clone())?);
-        _ = satellite.liveness.prober.set(Prober::bind(network.clone())?);
-        Ok(sockets)
-    };
-    bind_sockets().map_err(|error: io::Error| match error.kind() {
+    Listener::bind(satellite.network.clone()).map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => anyhow!(
             "port {port} is in use; stop the program that uses it, or change `base_port` in \
              cluster.toml on every host"

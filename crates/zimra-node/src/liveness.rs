@@ -5,10 +5,10 @@
 //! that has its core and ends no turn, must be replaced by an election.
 
 use std::convert::Infallible;
-use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use rustix::thread::gettid;
@@ -53,7 +53,7 @@ pub(crate) struct Liveness {
     runners: Mutex<Vec<Weak<TurnClock>>>,
     log_thread_id: OnceLock<Option<i32>>,
     /// It is set when the satellite starts to listen.
-    pub(crate) prober: OnceLock<Prober>,
+    prober: OnceLock<Prober>,
     /// Reading the state of the threads costs more than a probe, so starvation is assumed to last.
     starved_until_us: AtomicU64,
 }
@@ -133,7 +133,18 @@ impl PendingProbes {
     }
 }
 
-pub(crate) fn serve_probes(satellite: &Satellite, responder: ProbeResponder) -> Result<Infallible> {
+/// Binds the UDP sockets, and starts the thread that answers probes.
+pub(crate) fn start_probes(satellite: &Arc<Satellite>) -> io::Result<()> {
+    let responder = ProbeResponder::bind(satellite.network.clone())?;
+    _ = satellite.liveness.prober.set(Prober::bind(satellite.network.clone())?);
+    satellite.threads.spawn_thread("liveness", {
+        let satellite = satellite.clone();
+        move || serve_probes(&satellite, responder)
+    });
+    Ok(())
+}
+
+fn serve_probes(satellite: &Satellite, responder: ProbeResponder) -> Result<Infallible> {
     shorten_time_slice();
     (responder.serve_probes(|| satellite.liveness.is_any_runner_starved()))
         .context("cannot receive a liveness probe")

@@ -9,12 +9,17 @@ use zimra_transport::{Network, NetworkFault, ProbeResponder, Prober, read_monoto
 
 use crate::harness::{FIRST, SECOND, TIMEOUT, TestCluster, repeat_until};
 
-/// Starts a responder that reports starvation, and returns its network.
-fn start_responder(cluster: &mut TestCluster) -> Arc<Network> {
-    let network = cluster.start_links(SECOND).network;
-    let responder = ProbeResponder::bind(network.clone()).unwrap();
-    thread::spawn(|| responder.serve_probes(|| true));
-    network
+/// Returns a cluster whose second satellite reports starvation, and the network of that satellite.
+fn start_responder() -> (TestCluster, Arc<Network>) {
+    // The harness reserves only TCP ports, so another process may have the UDP port.
+    let try_start = |_| {
+        let mut cluster = TestCluster::new(|_| ());
+        let network = cluster.start_links(SECOND).network;
+        let responder = ProbeResponder::bind(network.clone()).ok()?;
+        thread::spawn(|| responder.serve_probes(|| true));
+        Some((cluster, network))
+    };
+    (0..100).find_map(try_start).expect("no UDP port is free")
 }
 
 fn assert_no_reply(prober: &Prober) {
@@ -25,8 +30,9 @@ fn assert_no_reply(prober: &Prober) {
 
 #[test]
 fn probe_is_answered_only_while_neither_side_is_cut_off() {
-    let (mut cluster, start) = (TestCluster::new(|_| ()), read_monotonic_clock());
-    let networks = [cluster.start_links(FIRST).network, start_responder(&mut cluster)];
+    let start = read_monotonic_clock();
+    let (mut cluster, responder_network) = start_responder();
+    let networks = [cluster.start_links(FIRST).network, responder_network];
     let prober = Prober::bind(networks[0].clone()).unwrap();
     for (network, inbound) in networks.iter().flat_map(|it| [(it, false), (it, true)]) {
         let fault = NetworkFault::Cutoff { inbound, outbound: !inbound };
@@ -47,8 +53,7 @@ fn probe_is_answered_only_while_neither_side_is_cut_off() {
 
 #[test]
 fn datagram_without_the_key_of_the_cluster_gets_no_reply() {
-    let mut cluster = TestCluster::new(|_| ());
-    start_responder(&mut cluster);
+    let (mut cluster, _) = start_responder();
     let port = cluster.config.base_port + SECOND.satellite.0;
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     for length in [0, 31, 40, 2000] {
