@@ -13,6 +13,8 @@ use zimra_replication::Health;
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
 const UNRESPONSIVE_DURATION: Duration = FAILOVER_TIMEOUT.saturating_mul(2);
+/// How long a satellite that is giving its leases away is tried last. The other voters forward calls.
+const IMPAIRED_DURATION: Duration = UNRESPONSIVE_DURATION.saturating_mul(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
 
@@ -21,6 +23,7 @@ struct Peer {
     last_frame_at: Option<MonotonicTime>,
     last_reply_at: Option<MonotonicTime>,
     unresponsive_until: MonotonicTime,
+    impaired_until: MonotonicTime,
     /// When the last report arrived, if it said that this peer accepts replicas.
     accepted_at: Option<MonotonicTime>,
     /// When this peer may next be sent the list of recent peers.
@@ -41,9 +44,11 @@ pub(crate) struct HealthTable {
 }
 
 impl HealthTable {
-    /// Returns false if `satellite` is retired, and for a while after a timeout unless it has replied since.
+    /// Returns false if `satellite` is retired or impaired, and for a while after a timeout unless it
+    /// has replied since.
     pub(crate) fn is_responsive(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
-        self.by_satellite.get(&satellite).is_none_or(|peer| peer.unresponsive_until <= now)
+        let peer = self.by_satellite.get(&satellite);
+        peer.is_none_or(|peer| peer.unresponsive_until.max(peer.impaired_until) <= now)
             && !self.slots.is_retired(satellite)
     }
 
@@ -76,6 +81,10 @@ impl HealthTable {
 
     pub(crate) fn has_replied_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
         self.by_satellite.get(&satellite).is_some_and(|peer| peer.last_reply_at > Some(time))
+    }
+
+    pub(crate) fn record_impairment(&mut self, now: MonotonicTime, from: SatelliteId) {
+        self.by_satellite.entry(from).or_default().impaired_until = now + IMPAIRED_DURATION;
     }
 
     pub(crate) fn record_frame(&mut self, now: MonotonicTime, from: SatelliteId) {

@@ -508,6 +508,7 @@ impl NodeCore {
                     &PeerMessage::SlotProbeReply,
                 ),
                 PeerMessage::SlotProbeReply => {}
+                PeerMessage::Impaired => self.sender.borrow_health().record_impairment(now, from),
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
                 PeerMessage::SlowLink => self.prolong_impairment(now + SLOW_LINK_DURATION),
                 PeerMessage::VoterQuery(caller, target) => {

@@ -60,6 +60,10 @@ impl Callee {
         timeout_ms: u32,
         call: WorkerCall,
     ) {
+        // No reply to such a call names a holder, so this worker would go on relaying its cells' notices.
+        if self.groups.impairment_expiry.get().is_some() {
+            self.worker.send_message(caller.address, Priority::Interactive, &PeerMessage::Impaired);
+        }
         let (callee, deadline) = (self.clone(), self.compute_deadline(timeout_ms));
         self.worker.spawn_task(Box::pin(async move {
             let handler = pin!(callee.answer_worker_call(caller, &call, deadline));

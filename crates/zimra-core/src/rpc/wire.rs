@@ -43,6 +43,8 @@ pub(crate) enum PeerMessage<'a> {
     LinkBurst(MonotonicTime, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The receiver's bursts have shown that its link cannot carry the sender's cells.
     SlowLink,
+    /// The sender of this answer to a [`Self::WorkerCall`] is giving its leases away.
+    Impaired,
     /// Asks for a [`Self::VoterReport`] to the given worker, and for [`Self::Elected`] from the holder.
     VoterQuery(WorkerAddress, Target),
     VoterReport {

@@ -256,6 +256,17 @@ mod tests {
     }
 
     #[test]
+    fn impaired_owner_is_skipped_for_a_while_although_it_replies() {
+        let (mut router, target, tenures) = create_router();
+        let now = create_time(tenures[0].start);
+        router.peers.record_impairment(now.monotonic, tenures[0].owner);
+        router.peers.record_reply(now.monotonic, tenures[0].owner);
+        assert_eq!(router.guess_holder(now, target, 0), tenures[1].owner);
+        let later = create_time(now.wall + Duration::from_secs(10));
+        assert_eq!(router.guess_holder(later, target, 0), tenures[0].owner);
+    }
+
+    #[test]
     fn second_guess_differs_from_a_first_that_skipped_the_owner() {
         let (mut router, target, tenures) = create_router();
         let (now, mut guesses) = (create_time(tenures[0].start), Guesses::default());
