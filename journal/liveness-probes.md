@@ -30,7 +30,8 @@ A prober with spare CPU time still elects after 1.6 s, because a holder with lon
 | The thread answers probes and passes replies to the workers | 52, 64 | |
 | One probe for all workers, replies on a second socket, a cached verdict, no lock | 32 | |
 | The shortest time slice, and 1.6 s from each answer instead of 0.7 | 10, 11 | |
-| The same, without writes to a shared log file | 0 | 10,148 violations of P5 |
+| The same, without writes to a shared log file | 0 | 10,148 violations |
+| The final code, with clients that keep the excess | 0 | 571 violations; no lease was given up, and no error from 6 s after the shortage |
 
 ## What failed
 
@@ -40,6 +41,6 @@ A prober with spare CPU time still elects after 1.6 s, because a holder with lon
 
 ## Open
 
-- A holder whose turns take seconds keeps its leases, but answers late. Only less work for it can keep P5.
+- A holder whose turns take seconds keeps its leases, but answers late. The violations above were not classified; presumably they are of P5.
 - Before Linux 6.12 the responder waits for a whole round of the run queue. That was not measured.
 - A holder that is starved without a break, and whose TCP path alone is cut, is not replaced by followers that are starved too.

@@ -59,7 +59,10 @@ machine that was also compiling. No run had an error or an election.
 | Every satellite is stopped for 85% | 0 | 388 | Nothing moves |
 | The owner is stopped for 85% during 1.5 s of every 4 s | 66 | 317 | Each period moved the cells twice, too late to help |
 
-- **A relapse now doubles the time of a recovery.** INTERMITTENT
+- **A relapse now doubles the time of a recovery.** The last row then had 12 transfers, in a run whose latency was void because the load average was 350.
+- **The late feed entries of `cpu-throttle` had waited at the starved owner.** Senders of notices address the scheduled owner, and no reply names the holder, so it relayed
+  all of them after its leases had left. It now tells each sender to try it last for 9 s. Seeds with late posts fell from 4 of 16 to 0, and those that break P5 from 6 to 1.
+  Other commits lie between the two runs.
 - **42 workers of a saturated machine gave up their leases.** The likely cause is that a light peer is woken promptly, and reports room that it lacks. A peer on the same host,
   with the same affinity and priority, now counts as waiting as long as the worker itself. Idle time from `/proc/stat` would cover other hosts too, but was
   rejected unmeasured: a thousand threads would read it just when CPU time is short.
@@ -73,5 +76,6 @@ grants, on which leases rely. `Failovers`, `UnreachableTargets` and `Unreachable
 
 ## Open
 
-- A few writes in the first second of a throttle can take just over 2 s: SEEDS
+- A few writes in the first second of a throttle can take just over 2 s, as in `cpu-throttle` seed 5. That seed and five others also have 1-15 refusals later than 5 s into the fault. Neither is diagnosed.
+- A link check can take a throttled owner for one with a slow link, which delays the return of its cells by 9 s. That is a guess from the times of one trace.
 - A saturated host can still move leases to light satellites of another saturated host.
