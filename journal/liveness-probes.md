@@ -31,7 +31,10 @@ A prober with spare CPU time still elects after 1.6 s, because a holder with lon
 | One probe for all workers, replies on a second socket, a cached verdict, no lock | 32 | |
 | The shortest time slice, and 1.6 s from each answer instead of 0.7 | 10, 11 | |
 | The same, without writes to a shared log file | 0 | 10,148 violations |
-| The final code, with clients that keep the excess | 0 | 571 violations; no lease was given up, and no error from 6 s after the shortage |
+| The final code, with clients that keep the excess | 0, 0 | 571 and 1,167 violations; no lease was given up, and no error from 6 s after the shortage |
+
+On a quiet 32-core machine, one run of `starved_machine` at 964eba2a had no election and 56,000 answered probes. It still failed: 8,881 violations, 2,030 errors later than
+6 s after the shortage, and a send p99 of 423 ms then. Two workers gave up their leases, where 42 had before. `starved_owner` passed, with a p99 of 88 ms.
 
 ## What failed
 
@@ -41,6 +44,7 @@ A prober with spare CPU time still elects after 1.6 s, because a holder with lon
 
 ## Open
 
-- A holder whose turns take seconds keeps its leases, but answers late. The violations above were not classified; presumably they are of P5.
+- A holder whose turns take seconds keeps its leases, but answers late. The 1,167 violations were all of P5: 1,090 late answers, 76 late deliveries and one late feed entry.
+- Its read lease lapses in every long turn, which caused the 1.4 million stale-lease refusals. Reads are confirmed without a clock anyway, so the lease may not need an expiry. That is untried.
 - Before Linux 6.12 the responder waits for a whole round of the run queue. That was not measured.
 - A holder that is starved without a break, and whose TCP path alone is cut, is not replaced by followers that are starved too.
