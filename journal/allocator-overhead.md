@@ -29,9 +29,18 @@ The runs of each row shared the machine at the same time, once each.
 | One arena, and a decay of 2 s | 10,000 | 122 to 110 | 1.0, 1.0 | Not kept: 2.5 times as many pages are purged |
 | One arena, and caches of blocks up to 2 KiB, at least four each | 10,000 | 122 to 83 | 1.0, 1.0 | Not kept: every feed page would take a lock |
 
-Together with [smaller replicas](compact-replicas.md), the cluster of 80,000 accounts went from 25.8 to 15.3 KB an account above an empty one, in runs at different times.
+## Results, and other allocators
+
+Four clusters of 80,000 accounts ran together, once. The last three have [smaller replicas](compact-replicas.md), and other work of the same hour. glibc and mimalloc had their default settings.
+
+| | KB an account above an empty cluster | Allocator's part, MB | An empty satellite, MB | CPU time, cores |
+|---|--:|--:|--:|--:|
+| Before | 27.7 | 849 | 2.6 | 1.92 |
+| jemalloc (kept) | 16.4 | 364 | 2.5 | 1.83 |
+| glibc | 24.3 | 717 | 1.8 | 1.90 |
+| mimalloc 2.0.9 | 22.3 | 870 | 4.6 | 1.82 |
 
 The fleet gained less. With the first change, its allocator had 7.8 and 10.0 GB in two runs instead of 11, but other changes between them also added threads and connections.
 What remains there is mostly a cost of each process, about 5 MB, which a larger population does not raise.
 
-Not measured: glibc and mimalloc in place of jemalloc, and what the earlier purges cost a busy satellite in split huge pages.
+Not measured: what the earlier purges cost a busy satellite in split huge pages.

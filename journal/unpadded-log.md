@@ -32,6 +32,6 @@ when they retain at most half as much as the oldest segment holds. The general l
 | 600 batches of 500 bytes, on disk | 2.4 MB (computed) | under 0.5 MB (a test) |
 | 80,000 accounts on 32 satellites with leases of 25 s, after 50 s | 566, 586, 567 MB | 449 MB |
 
-The second row has both changes; I did not measure them apart. Later runs of that cluster ended with 6.4-6.5 KB an account. Its replicas live a third as long as the fleet's,
+The second row has both changes; I did not measure them apart. Later runs of that cluster ended with 6.4-6.7 KB an account. Its replicas live a third as long as the fleet's,
 and so collect fewer entries. The fleet of 800,000 accounts, on a quiet 32-core machine, had 6.4 KB an account after 80 s, in one run.
 That is one lease. Its entries accumulate for three, so a longer run will have more.
