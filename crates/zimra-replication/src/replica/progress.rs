@@ -207,7 +207,18 @@ impl Progress {
                     .saturating_sub(log.count_bytes_after(last.index));
                 if let Some(peer) = context.peers.get(self.satellite).filter(|_| size_bytes > 0) {
                     let timeout = peer.get_response_timeout(&context.config);
-                    self.window.record_acknowledgement(context.now, size_bytes, timeout);
+                    let is_link_idle = peer.is_responsive(&context.config, context.now)
+                        && peer.get_smoothed_round_trip(&context.config, context.now).is_some_and(
+                            |it| {
+                                it < peer.get_round_trip() + context.config.max_replication_lag / 4
+                            },
+                        );
+                    self.window.record_acknowledgement(
+                        context.now,
+                        size_bytes,
+                        timeout,
+                        is_link_idle,
+                    );
                 }
                 self.handle_acknowledgement(context.now, log, last);
             }
