@@ -45,14 +45,15 @@ struct Limit {
     credit: f32,
     /// The error of the requests that get no credit.
     refusal: Error,
+    refused_at: MonotonicTime,
     expires_at: MonotonicTime,
 }
 
 /// What the batch does with a [`Waiter`].
 pub(super) enum Decision<'a> {
     Send,
-    /// The request may wait for a later batch.
-    Refuse(&'a Error),
+    /// The last refusal of its class, and its time. The request may wait for a later batch.
+    Refuse(&'a Error, MonotonicTime),
 }
 
 #[derive(Default)]
@@ -153,7 +154,7 @@ impl Credit {
             return Decision::Send;
         }
         limit.expires_at = now + LIMIT_DURATION;
-        Decision::Refuse(&limit.refusal)
+        Decision::Refuse(&limit.refusal, limit.refused_at)
     }
 
     /// Keeps a refused `waiter` for the next batch.
@@ -164,8 +165,10 @@ impl Credit {
     fn impose_limit(&mut self, class: WorkClass, refusal: Error, now: MonotonicTime) {
         let expires_at = now + LIMIT_DURATION;
         match self.find_limit(class) {
-            Some(limit) => (limit.refusal, limit.expires_at) = (refusal, expires_at),
-            None => self.limits.push(Limit { class, credit: 0.0, refusal, expires_at }),
+            Some(limit) => *limit = Limit { refusal, refused_at: now, expires_at, ..*limit },
+            None => {
+                self.limits.push(Limit { class, credit: 0.0, refusal, refused_at: now, expires_at })
+            }
         }
     }
 

@@ -206,21 +206,28 @@ impl<R: ReplySender> PendingRequest<R> {
         self.start_attempt(context);
     }
 
-    /// Handles a batch that has no credit for this request, as if its satellite had sent `error`.
-    pub(super) fn handle_local_refusal(&mut self, error: &Error, now: MonotonicTime) {
+    /// Handles a batch that has no credit for this request, because of `error` at `refused_at`.
+    pub(super) fn handle_local_refusal(
+        &mut self,
+        error: &Error,
+        refused_at: MonotonicTime,
+        now: MonotonicTime,
+    ) {
         self.trace.first_signal.get_or_insert((error.code, now - self.started_at));
         if self.last_refusal.is_none() {
             self.last_refusal = Some(Box::new(error.clone()));
         }
-        if self.transmission_count == self.refusal_count && !self.may_retry(error, now, now) {
+        if self.transmission_count == self.refusal_count && !self.may_retry(error, now, refused_at)
+        {
             self.retry_at = self.deadline;
         }
     }
 
     /// Returns whether a request that was refused for load, with `error`, may start at `retry_at`. The
-    /// retry delay of `error` is the time for which the overload is expected to last.
-    fn may_retry(&self, error: &Error, retry_at: MonotonicTime, now: MonotonicTime) -> bool {
-        let expected_at = retry_at.max(now + Duration::from_millis(error.retry_after_ms.into()));
+    /// retry delay of `error` is the time for which the overload is expected to last after `refused_at`.
+    fn may_retry(&self, error: &Error, retry_at: MonotonicTime, refused_at: MonotonicTime) -> bool {
+        let expected_at =
+            retry_at.max(refused_at + Duration::from_millis(error.retry_after_ms.into()));
         expected_at + OVERLOADED_RESPONSE_TIME < self.deadline
             && expected_at <= self.get_retry_end(error)
     }

@@ -208,7 +208,9 @@ impl<R: ReplySender> Requests<R> {
                         ids.push(waiter.id);
                         continue;
                     }
-                    Decision::Refuse(error) => request.handle_local_refusal(error, now),
+                    Decision::Refuse(error, refused_at) => {
+                        request.handle_local_refusal(error, refused_at, now)
+                    }
                 }
             }
             if request.is_expired(now) {

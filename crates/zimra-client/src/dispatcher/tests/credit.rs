@@ -61,6 +61,17 @@ fn write_without_credit_is_refused_in_time_and_never_sent() {
 }
 
 #[test]
+fn retry_delay_that_has_passed_fails_no_write() {
+    let harness = &mut Harness::start(0);
+    let _receivers = overload_satellite(harness, 30);
+    harness.get_network().write_capacity = None;
+    harness.run_for(1200);
+    let receivers =
+        [(); 100].map(|()| harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT));
+    assert!(receivers.into_iter().all(|it| harness.wait_for_reply(it).0.is_ok()));
+}
+
+#[test]
 fn session_that_floods_its_terminal_fails_no_write_of_another() {
     let harness = &mut Harness::start(0);
     let _receivers = overload_satellite(harness, 1000);
