@@ -140,6 +140,14 @@ impl Groups {
             && self.impairment_expiry.get().is_none()
     }
 
+    /// Returns the lease of `target` if this worker holds it on a machine that is short of CPU time. Its
+    /// read lease then lapses because heartbeats are late, and any other satellite would only forward
+    /// its requests back to it. A holder that is cut off instead resigns.
+    pub(crate) fn find_slow_lease(&self, target: Target) -> Option<LeaseNumber> {
+        let is_slow = !self.worker.slowdown.get().estimate_queue_delay().is_zero();
+        self.replicas.borrow().served.get(&target).filter(|_| is_slow).map(|&(_, number)| number)
+    }
+
     /// Resolves `target`, ignoring every lease below `minimum_lease_number`.
     pub(crate) fn resolve_target(
         &self,

@@ -115,6 +115,12 @@ impl Cluster {
             Some(Machines { size, hosts, is_charging: false, totals: FxHashMap::default() });
     }
 
+    /// Reports `slowdown` to a core of a cluster without machines.
+    #[cfg(test)]
+    pub(crate) fn set_slowdown(&mut self, address: WorkerAddress, slowdown: zimra_core::Slowdown) {
+        self.find_worker(address).expect("the worker runs").core.set_slowdown(slowdown);
+    }
+
     pub(crate) fn start_charging(&mut self) {
         self.machines.as_mut().expect("machines are installed").is_charging = true;
     }

@@ -72,6 +72,30 @@ pub(super) fn build_sign_up() -> (CellId, ClientFrame) {
 }
 
 #[test]
+fn only_a_slow_holder_answers_probes_after_its_read_lease_and_only_until_it_resigns() {
+    let [normal_count, slow_count] = [1.0, 4.1].map(|factor| {
+        let cluster = &mut start_cluster_with(ClusterConfig {
+            time_scale: 0.01,
+            ..ClusterConfig::load_dev()
+        });
+        let token = super::requests::sign_up(cluster, "lagos", 6.5, 3.4).token;
+        run_for(cluster, Duration::from_secs(2));
+        let satellite = find_cell_holder(cluster).unwrap();
+        let worker = build_sign_up().0.select_worker(cluster.config.get_worker_layout());
+        let address = WorkerAddress { satellite, worker };
+        cluster.set_slowdown(address, zimra_core::Slowdown(factor));
+        cluster.add_condition(satellite, Condition::InboundCutoff, FAULT_DURATION);
+        let probes = [(); 150].map(|()| {
+            run_for(cluster, Duration::from_millis(20));
+            cluster.open_connection(address, ClientFrame::Probe { token }).1
+        });
+        let answers = probes.map(|mut frames| frames.try_recv().ok());
+        answers.iter().filter(|it| **it == Some(ServerFrame::Serving)).count()
+    });
+    assert!(normal_count + 5 <= slow_count && slow_count < 100, "{normal_count}, {slow_count}");
+}
+
+#[test]
 fn call_from_a_satellite_without_a_replica_is_answered_just_after_the_election() {
     for start_ms in (0..500).step_by(20) {
         let cluster = &mut start_cluster();
