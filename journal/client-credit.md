@@ -61,7 +61,7 @@ The window shrank whenever acknowledgements were slow, although a smaller one ca
 
 - I expected a small excess of credit to be best. A shed request that shares a batch costs almost nothing, and an empty queue on the satellite costs goodput.
 - A pong's whole delay first set the timeout, so one slow page postponed the next failover by 600 ms. Only the silence after a ping does now.
-- A retry delay first counted from each batch. An overload that had ended then still refused a few reads at once, 2 s later. It counts from its refusal.
+- A retry delay first counted from each batch. An overload that had ended then still refused a few reads at once, 2 s later. It counts from its refusal. That made `cpu-throttle` 1, 3 and 14 pass, but three overloads of a host fell from 0.93, 0.90 and 0.88 to 0.88, 0.87 and 0.83; the last pair also differs by other changes.
 - A queue on the satellite's own interface looked like the terminal's link. Reads were limited and writes were not, which took all packets. That signal is ignored while the satellite sheds.
 
 ## Open

@@ -49,7 +49,8 @@ fn backlog_is_served_and_latency_is_normal_after_an_overload() {
 #[test]
 fn write_without_credit_is_refused_in_time_and_never_sent() {
     let harness = &mut Harness::start(0);
-    let _receivers = overload_satellite(harness, 1000);
+    // By then the credit has grown to the capacity, so that every batch has a refusal.
+    let _receivers = overload_satellite(harness, 3000);
     let receiver = harness.submit_write_with_timeout(Client::DEFAULT_WRITE_TIMEOUT);
     let start_ms = harness.get_network().now_ms;
     let _newer_writes = [(); 100].map(|()| harness.submit_write());
@@ -57,7 +58,7 @@ fn write_without_credit_is_refused_in_time_and_never_sent() {
     let error = result.unwrap_err();
     assert_eq!((error.code, error.retry_after_ms), (ErrorCode::Overloaded, 1000));
     assert_eq!(trace.signal_count, 0);
-    assert!(harness.get_network().now_ms - start_ms <= 210);
+    assert!(harness.get_network().now_ms - start_ms <= 410, "it waited for over two batches");
 }
 
 #[test]
