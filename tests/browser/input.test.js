@@ -46,8 +46,6 @@ test("input", async (suite) => {
       for (const text of ["read elsewhere", "first", "second"])
         await rafi.sendMessage(chatId, text);
       await amara.callApi("PUT", `/conversations/${chatId}/read`, { sequence: 2 });
-      // The connection returns between the read of the position and the send.
-      await page.route(`**/conversations/${chatId}`, (route) => route.abort(), { times: 1 });
       await page.context().setOffline(false);
       await page.getByText("also queued").waitFor();
       await page.locator(".row .badge").getByText("2").waitFor();

@@ -51,7 +51,7 @@ test("sessions", async (suite) => {
         const entryIndex = await page.evaluate("navigation.currentEntry.index");
         await page.goto(`${cluster.url}/healthz`);
         await page.goto(`${cluster.url}/#/profile/me`);
-        await clickButton(page, "Sign out");
+        await clickAndAnswer(page, page, "Sign out", "accept");
         await signIn(page, rafi.handle, "Sign in");
         await page.getByRole("heading", { name: "Feed" }).waitFor();
         await page.evaluate(`setTimeout(() => history.go(${historyLength} - history.length))`);

@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/index.html",
     "/icon.svg",
     "/style.css",
+    "/annotations.js",
     "/api.js",
     "/dom.js",
     "/errors.js",
@@ -36,14 +37,15 @@ const FILES: &[(&str, &str)] = embed_files![
     "/main.js",
     "/names.js",
     "/outbox.js",
+    "/positions.js",
     "/request-queue.js",
     "/scroll.js",
     "/session.js",
     "/shared-stream.js",
     "/sign-out.js",
-    "/skipped-messages.js",
     "/storage.js",
     "/views/attachments.js",
+    "/views/bubble.js",
     "/views/chat.js",
     "/views/chats.js",
     "/views/components.js",
@@ -55,6 +57,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/settings.js",
     "/views/sign-in.js",
     "/views/thread.js",
+    "/views/transcript.js",
 ];
 
 /// [`FILES`], whose scripts have lost their comments. Those are a fifth of the first load.

@@ -113,7 +113,10 @@ export function ignoreNotFound(error) {
  */
 export function lookUpHandle(handle) {
 	const query = new URLSearchParams({handle: handle.trim().replace(/^@/, "")});
-	return callApi("GET", `/accounts/lookup?${query}`);
+	return callApi("GET", `/accounts/lookup?${query}`).catch(error => {
+		if (error.code === "not_found") error.message = `Nobody has the handle ${query.get("handle")}.`;
+		throw error;
+	});
 }
 
 /**

@@ -21,12 +21,33 @@ export function createElement(tag, properties = {}, ...children) {
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
-	const expected = new Set(children);
+	const [expected, focused] = [new Set(children), document.activeElement];
 	for (const child of [...parent.children]) {
 		if (!expected.has(child)) child.remove();
 	}
 	for (const [index, child] of [...expected].entries()) {
 		if (parent.children[index] !== child) parent.insertBefore(child, parent.children.item(index));
+	}
+	// A child that moves loses the focus.
+	if (focused instanceof HTMLElement && parent.contains(focused))
+		focused.focus({preventScroll: true});
+}
+
+/** Keeps each element until what it shows changes, so that it loses no click or focus. */
+export class ElementCache {
+	/** @type {Map<unknown, {json: string, element: HTMLElement}>} */
+	#entries = new Map();
+
+	/**
+	 * @param {unknown} key
+	 * @param {unknown} state Everything that `render` shows.
+	 * @param {(previous?: HTMLElement) => HTMLElement} render
+	 */
+	getElement(key, state, render) {
+		const [json, entry] = [JSON.stringify(state), this.#entries.get(key)];
+		const element = entry?.json === json ? entry.element : render(entry?.element);
+		this.#entries.set(key, {json, element});
+		return element;
 	}
 }
 

@@ -18,7 +18,8 @@ const TEXTS_BY_CODE = {
 
 /** @type {Record<string, string>} Each key is a code and a field. */
 const TEXTS_BY_FIELD = {
-	"not_found handle": "Nobody has that handle.",
+	"limit_exceeded sequence": "That message is too old for this, or was edited too often.",
+
 	"rate_limited byte_count": "You have reached the daily limit for files.",
 	"forbidden role": "A group needs an admin. Make another member an admin first.",
 	"invalid_credentials password": "The password is wrong.",

@@ -3,6 +3,9 @@
 
 import {ApiError, callApi} from "./api.js";
 
+/** More missed messages of a conversation are loaded when it opens. */
+const BACKLOG_LIMIT = 10;
+
 /**
  * Passes each event after `since` to `handleEvent`, until the stream ends.
  * @type {ReadEvents}
@@ -17,7 +20,10 @@ export function readEvents(since, signal, handleEvent) {
 			if (data && !signal.aborted) handleEvent({id, name: event, data: JSON.parse(data)});
 		}
 	};
-	return callApi("GET", `/events?since=${since}`, undefined, {signal, handleText});
+	return callApi("GET", `/events?since=${since}&backlog_limit=${BACKLOG_LIMIT}`, undefined, {
+		signal,
+		handleText,
+	});
 }
 
 /**

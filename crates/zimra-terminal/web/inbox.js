@@ -1,6 +1,7 @@
 // The user's conversations, kept current by the event stream.
 
-import {MAX_PAGE_ITEMS, MAX_RANK, loadResource} from "./api.js";
+import {isAnnotation} from "./annotations.js";
+import {MAX_PAGE_ITEMS, MAX_RANK, getResource, loadResource} from "./api.js";
 import {Emitter} from "./dom.js";
 import {isOwnAccount, sessionSignal} from "./session.js";
 import {eventReceived, joinStream} from "./shared-stream.js";
@@ -12,6 +13,8 @@ export const inboxChanged = new Emitter();
 export const messageReceived = new Emitter();
 /** @type {Emitter<Deletion>} */
 export const messageDeleted = new Emitter();
+/** @type {Emitter<string>} The stream has skipped records of the conversation with this id. */
+export const messagesOmitted = new Emitter();
 
 /** @type {Map<string, Conversation>} */
 export const conversations = new Map();
@@ -23,6 +26,8 @@ const activityRanks = new Map();
 let newestRank = 0;
 /** @type {Promise<SyncList<Conversation>> | undefined} */
 let firstPage;
+/** @type {string | undefined} */
+let peerCursor;
 /**
  * The conversations that are being loaded, and whether each has changed since its request began.
  * @type {Map<string, boolean>}
@@ -38,6 +43,21 @@ export function listConversations() {
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
 export function loadInbox() {
 	return (firstPage ??= loadPage(""));
+}
+
+/** Loads the names that peers have changed since the list was loaded, which no event announces. */
+export async function refreshPeers() {
+	const firstCursor = (await loadInbox()).since_cursor;
+	for (let hasMore = true; hasMore;) {
+		const query = `allow_unresolved=true&limit=${MAX_PAGE_ITEMS}&since=${peerCursor ?? firstCursor}`;
+		/** @type {SyncList<Conversation>} */
+		const page = await getResource(`/conversations?${query}`);
+		for (const {conversation_id, peer} of page.items) {
+			if (peer) Object.assign(conversations.get(conversation_id) ?? {}, {peer});
+		}
+		[peerCursor, hasMore] = [page.since_cursor, page.has_more];
+		inboxChanged.emit();
+	}
 }
 
 /** Loads the other pages, because any conversation may be unread. */
@@ -101,13 +121,17 @@ export async function followEvents() {
 
 /** @param {StreamEvent} event */
 function applyEvent({name, data}) {
+	if (!data.conversation_id) return;
 	const isJoin = name === "conversation" && !data.deleted_sequence;
-	if (name === "message" || isJoin) activityRanks.set(data.conversation_id, (newestRank += 1));
+	if (name === "message" || name === "gap" || isJoin) {
+		activityRanks.set(data.conversation_id, (newestRank += 1));
+	}
 	const conversation = conversations.get(data.conversation_id);
 	if (name === "message") messageReceived.emit(data);
+	if (name === "gap") messagesOmitted.emit(data.conversation_id);
 	if (data.deleted_sequence) messageDeleted.emit(data);
-	const isApplied =
-		conversation && (name === "read" ? applyRead : applyMessage)(conversation, data);
+	const applyData = {read: applyRead, message: applyMessage, peer_position: applyPositions}[name];
+	const isApplied = conversation && applyData?.(conversation, data);
 	// Not awaited, so that one unreachable conversation delays no other.
 	if (!isApplied) loadConversation(data.conversation_id);
 	inboxChanged.emit();
@@ -120,23 +144,41 @@ function applyEvent({name, data}) {
  */
 function applyRead(conversation, {sequence}) {
 	if (sequence <= conversation.read_sequence) return true;
-	if (sequence < conversation.last_sequence) return false;
+	if (conversation.unread_count && sequence < (conversation.last_message?.sequence ?? Infinity))
+		return false;
 	Object.assign(conversation, {read_sequence: sequence, unread_count: 0});
 	return true;
 }
 
 /**
- * Returns false for every event but a text, and after the gap that a forced recovery leaves.
+ * Returns false for a tombstone, a change to the group, and after a gap.
  * @param {Conversation} conversation
  * @param {Message} message
  */
 function applyMessage(conversation, message) {
-	const {kind, sequence, sender_id} = message;
-	if (kind !== "text" || sequence > conversation.last_sequence + 1) return false;
+	const {kind, sequence, sender_id, target_sequence} = message;
+	if (kind !== "text" && !isAnnotation(message)) return false;
+	if (sequence > conversation.last_sequence + 1) return false;
 	if (sequence <= conversation.last_sequence) return true;
-	Object.assign(conversation, {last_message: message, last_sequence: sequence});
-	if (isOwnAccount(sender_id)) return applyRead(conversation, message);
-	if (sequence > conversation.read_sequence) conversation.unread_count += 1;
+	conversation.last_sequence = sequence;
+	if (kind === "edit" && conversation.last_message?.sequence === target_sequence) {
+		Object.assign(Object(conversation.last_message), {edit: {sequence, text: message.text}});
+	}
+	if (kind !== "text") return true;
+	conversation.last_message = {...message};
+	if (sequence > conversation.read_sequence && !isOwnAccount(sender_id))
+		conversation.unread_count += 1;
+	return true;
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {{delivered_sequence?: number, read_sequence?: number}} positions
+ */
+function applyPositions(conversation, {delivered_sequence = 0, read_sequence = 0}) {
+	const {peer_delivered_sequence = 0, peer_read_sequence = 0} = conversation;
+	conversation.peer_delivered_sequence = Math.max(peer_delivered_sequence, delivered_sequence);
+	conversation.peer_read_sequence = Math.max(peer_read_sequence, read_sequence);
 	return true;
 }
 
@@ -151,6 +193,8 @@ function mergeConversation(update, previous) {
 	const isOvertaken =
 		known.last_sequence > Math.max(update.last_sequence, previous.last_sequence ?? 0) ||
 		known.read_sequence > Math.max(update.read_sequence, previous.read_sequence ?? 0);
+	const {peer_delivered_sequence: delivered_sequence, peer_read_sequence: read_sequence} = known;
+	applyPositions(update, {delivered_sequence, read_sequence});
 	conversations.set(conversation_id, isOvertaken ? {...known, kind, title, peer, members} : update);
 	if (isOvertaken) setTimeout(loadConversation, RELOAD_DELAY_MS, conversation_id);
 }

@@ -10,10 +10,10 @@ import {
 	outboxChanged,
 	resumeOutbox,
 } from "./outbox.js";
+import {reportDeliveries} from "./positions.js";
 import {keepScrollPosition} from "./scroll.js";
 import {credentials, replaceCredentials, sessionSignal} from "./session.js";
 import {handleRevocation, sendRevocations} from "./sign-out.js";
-import {countUnreadMessages} from "./skipped-messages.js";
 import {renderChat} from "./views/chat.js";
 import {renderChats} from "./views/chats.js";
 import {renderFeed} from "./views/feed.js";
@@ -82,7 +82,7 @@ function showConnectivity(connectivity) {
 
 /** Counts the conversations that have an unread or a refused message. */
 function showUnreadCount() {
-	const unread = [...conversations.values()].filter(countUnreadMessages);
+	const unread = [...conversations.values()].filter(({unread_count}) => unread_count);
 	const unreadIds = unread.map(({conversation_id}) => conversation_id);
 	const count = new Set([...unreadIds, ...listRefusedMessages().map(getConversationId)]).size;
 	getElement("unread-count").textContent = count ? String(count) : "";
@@ -119,6 +119,7 @@ if (credentials) {
 	outboxChanged.addListener(showUnreadCount, sessionSignal);
 	connectivityChanged.addListener(showConnectivity, sessionSignal);
 	showScreen();
+	reportDeliveries();
 	followEvents();
 	loadOlderConversations();
 	refreshAccountId(credentials);

@@ -9,7 +9,7 @@ import {Emitter, showToast} from "./dom.js";
 import {removeStoredFile, uploadStoredFiles} from "./files.js";
 import {enqueueSend} from "./request-queue.js";
 import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
-import {loadReadSequence, recordSkippedMessages} from "./skipped-messages.js";
+
 import {StoredMap} from "./storage.js";
 
 /** An entry's own tab has normally sent it by then. */
@@ -179,16 +179,9 @@ async function flushTarget(write, rank = 0, isNew = false) {
 async function sendNextEntry(target) {
 	const entry = findUnsentEntry(target);
 	if (!entry) return;
-	const {key, path, body, nextKey, readSequences = []} = entry;
+	const {key, path, body, nextKey} = entry;
 	const conversationId = getConversationId(entry);
-	const readSequence = conversationId && (await loadReadSequence(conversationId));
 	sessionSignal.throwIfAborted();
-	// Another tab may have settled the entry during a request.
-	if (!entries.get(key)) return;
-	if (readSequence !== undefined && !readSequences.includes(readSequence)) {
-		readSequences.push(readSequence);
-		updateEntry({...entry, readSequences});
-	}
 	try {
 		const purpose = conversationId ? "message" : "post";
 		const attachments = entry.files?.length
@@ -198,7 +191,6 @@ async function sendNextEntry(target) {
 		const result = await callApi("POST", path, {...body, attachments}, {key});
 		if (!entries.get(key)) return;
 		removeEntry(key);
-		if (conversationId) recordSkippedMessages(result, readSequences);
 		entryAcknowledged.emit(result);
 		if (body.reply_to) localStorage[REPLY_KEY] = JSON.stringify(result, ["post_id", "reply_to"]);
 		delete localStorage[REPLY_KEY];

@@ -14,7 +14,10 @@ const pendingRevocations = new StoredMap("revocation");
 /** The token leaves this device at once. Its revocation is repeated until it is acknowledged. */
 export async function signOut() {
 	const question = "Your unsent posts and messages will be discarded. Sign out?";
-	if (!credentials || (listEntries().length && !confirm(question))) return;
+	const hasDraft = Object.entries(sessionStorage).some(
+		([name, text]) => text && name.includes("/"),
+	);
+	if (!credentials || ((hasDraft || listEntries().length) && !confirm(question))) return;
 	const {session_id} = credentials;
 	const token = await deriveRevocationToken(credentials.token);
 	clearOutbox();
@@ -41,8 +44,12 @@ export function handleRevocation(isAccountDeleted) {
 		clearOutbox();
 		return replaceCredentials(null, "The account is deleted, and anything unsent is discarded.");
 	}
-	const notice = "You were signed out. Your unsent posts and messages are sent when you sign in.";
-	replaceCredentials(null, listEntries().length ? notice : "");
+	const notice =
+		"You were signed out. Your unsent posts and messages are sent when you sign in, if the account still exists.";
+	replaceCredentials(
+		null,
+		listEntries().length ? notice : "You were signed out on another device.",
+	);
 }
 
 /**

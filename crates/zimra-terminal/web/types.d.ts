@@ -98,13 +98,24 @@ interface Conversation {
 	last_sequence: number;
 	read_sequence: number;
 	unread_count: number;
+	peer_delivered_sequence?: number;
+	peer_read_sequence?: number;
 	members?: Member[];
 }
 
 interface Message {
 	conversation_id: string;
 	sequence: number;
-	kind: "text" | "deleted" | "member_added" | "member_removed" | "role_changed" | "title_changed";
+	kind:
+		| "text"
+		| "deleted"
+		| "member_added"
+		| "member_removed"
+		| "role_changed"
+		| "title_changed"
+		| "edit"
+		| "reaction"
+		| "deleted_annotation";
 	sender_id: string;
 	text: string | null;
 	created_at: string;
@@ -113,6 +124,11 @@ interface Message {
 	account_id?: string;
 	role?: string;
 	title?: string;
+	reply_to_sequence?: number;
+	target_sequence?: number;
+	emoji?: string;
+	edit?: Edit;
+	reactions?: Reaction[];
 }
 
 /** A post or message that no satellite has acknowledged yet. */
@@ -121,10 +137,9 @@ interface OutboxEntry {
 	/** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
 	position?: number;
 	path: string;
-	body: {text: string; reply_to?: string};
+	body: {text: string; reply_to?: string; reply_to_sequence?: number; read_sequence?: number};
 	files?: StoredFile[];
-	/** For a message, the read positions that were known before each attempt. */
-	readSequences?: number[];
+
 	/** The key that replaces `key` if the user's retry proves that `key` stored nothing. */
 	nextKey?: string;
 	/** Why the write was refused permanently. */
@@ -151,10 +166,40 @@ interface Announcement {
 	event?: StreamEvent;
 }
 
-/** The messages of a conversation that the send `sentSequence` marked as read. */
-interface Skip {
-	sentSequence: number;
-	sequences: number[];
+interface Edit {
+	sequence: number;
+	text: string;
+}
+
+interface Reaction {
+	sequence: number;
+	account_id: string;
+	/** A removal has none. */
+	emoji?: string;
+}
+
+interface PositionUpdate {
+	conversation_id: string;
+	delivered_sequence: number;
+	read_sequence: number;
+}
+
+/** Everything that the element of a message shows. */
+interface BubbleState {
+	message: Message;
+	text: string;
+	senderName: string;
+	quote?: string;
+	receipt: "Sent" | "Delivered" | "Read" | false;
+	isEditable: boolean;
+	hasPicker: boolean;
+}
+
+interface BubbleActions {
+	startReply(message: Message): void;
+	startEdit(message: Message): void;
+	togglePicker(sequence: number): void;
+	addRecord(record: Message): void;
 }
 
 interface RequestOptions {
@@ -247,11 +292,11 @@ type RenderActions = (
 	signal: AbortSignal,
 ) => HTMLElement;
 
-type TrackReadPosition = (
-	conversationId: string,
-	getLastSequence: () => number,
-	signal: AbortSignal,
-) => void;
+type RenderBubble = (
+	state: BubbleState,
+	actions: BubbleActions,
+	previous?: HTMLElement,
+) => HTMLElement;
 
 type ReadEvents = (
 	since: string,

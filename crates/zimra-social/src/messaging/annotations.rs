@@ -145,7 +145,7 @@ fn check_target(
     let Some((sender, created_at)) = target.filter(|_| is_live) else {
         return Err(Error::new(ErrorCode::NotFound, "the record is deleted, or is no message"));
     };
-    let refuse = |code, detail: String| Err(Error::new(code, detail));
+    let refuse = |code, detail: String| Err(Error::new(code, detail).with_field("sequence"));
     if is_edit && sender != record.sender {
         return refuse(ErrorCode::Forbidden, "only its sender can edit a message".into());
     }

@@ -1,11 +1,10 @@
 // The list of conversations.
 
-import {createElement} from "../dom.js";
-import {conversations, inboxChanged, listConversations, loadInbox} from "../inbox.js";
+import {ElementCache, createElement, updateChildren} from "../dom.js";
+import {conversations, inboxChanged, listConversations, loadInbox, refreshPeers} from "../inbox.js";
 import {getDisplayName, getMemberName, nameLoaded} from "../names.js";
-import {getConversationId, listRefusedMessages, outboxChanged} from "../outbox.js";
+import {getConversationId, listEntries, outboxChanged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
-import {countUnreadMessages} from "../skipped-messages.js";
 import {describeFile} from "./attachments.js";
 import {
 	renderAvatar,
@@ -18,6 +17,7 @@ import {
 } from "./components.js";
 
 const PAGE_ROW_COUNT = 20;
+const PEER_REFRESH_INTERVAL_MS = 10_000;
 
 /** @type {View} */
 export function renderChats(signal) {
@@ -27,21 +27,30 @@ export function renderChats(signal) {
 		rowCount += PAGE_ROW_COUNT;
 		updateRows();
 	});
+	const elements = new ElementCache();
 	const updateRows = () => {
-		const [sorted, refused] = [listConversations(), listRefusedMessages()];
-		const refusedIds = refused.map(getConversationId);
-		const rows = sorted
-			.slice(0, rowCount)
-			.map(item => renderConversationRow(item, refusedIds.includes(item.conversation_id)));
-		const orphans = refused.filter(entry => !conversations.has(getConversationId(entry)));
-		list.ariaBusy = null;
-		list.replaceChildren(...orphans.map(entry => renderEntry(entry, "article")), ...rows);
-		if (sorted.length > rowCount) list.append(moreButton);
+		const [sorted, unsent] = [listConversations(), listEntries().filter(getConversationId)];
+		const rows = sorted.slice(0, rowCount).map(conversation => {
+			const state = describeRow(conversation, unsent);
+			return elements.getElement(state.id, state, previous => renderRow(state, previous));
+		});
+		// A queued message needs no row, which cannot be loaded offline.
+		const orphans = unsent
+			.filter(entry => !conversations.has(getConversationId(entry)))
+			.map(entry => elements.getElement(entry.key, entry, () => renderEntry(entry, "article")));
+		updateChildren(list, [...orphans, ...rows, ...(sorted.length > rowCount ? [moreButton] : [])]);
 	};
 	inboxChanged.addListener(updateRows, signal);
 	outboxChanged.addListener(updateRows, signal);
 	nameLoaded.addListener(updateRows, signal);
-	loadInbox().then(updateRows);
+	updateRows();
+	loadInbox().then(() => (list.ariaBusy = null));
+	// A failure only postpones a new name.
+	const timer = setInterval(
+		() => document.hidden || refreshPeers().catch(() => {}),
+		PEER_REFRESH_INTERVAL_MS,
+	);
+	signal.addEventListener("abort", () => clearInterval(timer));
 	const action = createElement("a", {className: "link", href: "#/new-chat"}, "New chat");
 	return [renderHeader("Chats", {action}), renderScrollArea(list)];
 }
@@ -56,7 +65,8 @@ export function getTitle(conversation) {
 /** @param {Message} message */
 export function describeMessage(message) {
 	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
-	if (kind === "text") return text || describeFile(attachments?.[0].content_type ?? "");
+	if (kind === "text")
+		return message.edit?.text || text || describeFile(attachments?.[0].content_type ?? "");
 	if (kind === "deleted") return "Message deleted";
 	const sender = isolateText(getMemberName(conversation_id, sender_id));
 	if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;
@@ -78,26 +88,44 @@ function isolateText(text) {
 
 /**
  * @param {Conversation} conversation
- * @param {boolean} hasRefusedMessage
+ * @param {OutboxEntry[]} unsentEntries Those of all conversations.
  */
-function renderConversationRow(conversation, hasRefusedMessage) {
-	const {conversation_id, last_message, peer} = conversation;
+function describeRow(conversation, unsentEntries) {
+	const {conversation_id: id, last_message, peer, unread_count} = conversation;
 	const title = getTitle(conversation);
 	const emptyText =
 		conversation.last_sequence || conversation.kind === "unavailable" ? "" : "No messages yet";
-	const summary = createElement(
-		"span",
-		"row-text",
-		createElement("bdi", "name", title),
-		createElement("small", {}, last_message ? describeMessage(last_message) : emptyText),
+	const unsent = unsentEntries.filter(entry => getConversationId(entry) === id);
+	return {
+		id,
+		title,
+		colourSeed: peer?.handle ?? title,
+		text: last_message ? describeMessage(last_message) : emptyText,
+		time: last_message?.created_at,
+		status: unsent.some(entry => entry.refusal) ? "Not sent" : unsent.length ? "Sending…" : "",
+		unread_count,
+	};
+}
+
+/**
+ * Keeps the link of a row that changes, so that a click that has begun on it counts.
+ * @param {ReturnType<typeof describeRow>} state
+ * @param {HTMLElement} [previous]
+ */
+function renderRow({id, title, colourSeed, text, time, status, unread_count}, previous) {
+	const row =
+		previous ?? createElement("a", {id: `chat-${id}`, className: "row", href: `#/chat/${id}`});
+	row.replaceChildren(
+		renderAvatar(title, colourSeed),
+		createElement(
+			"span",
+			"row-text",
+			createElement("bdi", "name", title),
+			createElement("small", {}, text),
+		),
+		...(time ? [renderTime(time)] : []),
+		...(status ? [createElement("span", "badge", status)] : []),
+		createElement("span", "badge", String(unread_count || "")),
 	);
-	return createElement(
-		"a",
-		{id: `chat-${conversation_id}`, className: "row", href: `#/chat/${conversation_id}`},
-		renderAvatar(title, peer?.handle ?? title),
-		summary,
-		last_message && renderTime(last_message.created_at),
-		hasRefusedMessage && createElement("span", "badge", "Not sent"),
-		createElement("span", "badge", String(countUnreadMessages(conversation) || "")),
-	);
+	return row;
 }

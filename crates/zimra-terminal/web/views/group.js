@@ -59,7 +59,7 @@ export function renderMembers(signal, conversationId) {
 	const titleForm = renderForm(
 		"inline",
 		fields => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
-		renderField("Title", {name: "title", dir: "auto"}),
+		renderField("Title", {name: "title", dir: "auto", required: true, pattern: ".*\\S.*"}),
 		renderSubmitButton("Rename"),
 	);
 	const memberForm = renderForm(

@@ -1,6 +1,6 @@
 // The account's blocks, password and deletion.
 
-import {callApi, generateKey} from "../api.js";
+import {callApi, generateKey, loadResource, retryCall} from "../api.js";
 import {createElement, showToast} from "../dom.js";
 import {handleRevocation} from "../sign-out.js";
 import {
@@ -27,6 +27,8 @@ export function renderSettings(signal) {
 	return [
 		renderHeader("Settings", {backUrl: "#/profile/me"}),
 		renderScrollArea(
+			createElement("h2", {}, "Privacy"),
+			renderSharingSwitch(signal),
 			createElement("h2", {}, "Password"),
 			renderPasswordForm(),
 			createElement("h2", {}, "Blocked accounts"),
@@ -46,9 +48,33 @@ async function changePassword(fields) {
 	if (unresolvedChange?.json !== json) unresolvedChange = {json, key: generateKey()};
 	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange).catch(error => {
 		if (!error.isRetryable || error.code === "suspended") unresolvedChange = undefined;
+		else
+			error.message += " The password may be changed already: submit the form again to find out.";
 		throw error;
 	});
 	unresolvedChange = undefined;
+}
+
+/** @param {AbortSignal} signal */
+function renderSharingSwitch(signal) {
+	const path = "/accounts/me/settings";
+	const input = createElement("input", {type: "checkbox", disabled: true});
+	/** @param {{share_read_position: boolean}} settings */
+	const showSettings = ({share_read_position}) =>
+		Object.assign(input, {checked: share_read_position, disabled: false});
+	input.onchange = async () => {
+		const share_read_position = input.checked;
+		input.disabled = true;
+		const key = generateKey();
+		showSettings(
+			await retryCall(() => callApi("PATCH", path, {share_read_position}, {key})).catch(error => {
+				showSettings({share_read_position: !share_read_position});
+				throw error;
+			}),
+		);
+	};
+	loadResource(path, signal).then(showSettings);
+	return createElement("label", "switch", input, "Show others that I have read their messages");
 }
 
 function renderPasswordForm() {

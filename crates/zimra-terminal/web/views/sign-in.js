@@ -9,7 +9,9 @@ export function renderSignIn() {
 	return renderForm(
 		"stack sign-in",
 		async ({path, handle, password}) =>
-			replaceCredentials(await callApi("POST", path, {handle, password})),
+			replaceCredentials(
+				await callApi("POST", path, {handle: handle.trim().replace(/^@/, ""), password}),
+			),
 		createElement("img", {src: "/icon.svg", alt: "", width: 84, height: 84}),
 		createElement("h1", {}, "Zimra"),
 		createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
