@@ -60,10 +60,23 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/transcript.js",
 ];
 
-/// [`FILES`], whose scripts have lost their comments. Those are a fifth of the first load.
+/// [`FILES`], without comments and needless spaces. Those are a quarter of the first load.
 static SERVED_FILES: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     let convert_file = |&(path, content): &(&'static str, &str)| {
-        (path, if path.ends_with(".js") { remove_comment_lines(content) } else { content.into() })
+        let content = match path.rsplit('.').next() {
+            Some("js") => remove_comment_lines(content).lines().map(remove_spaces).collect(),
+            Some("css") => {
+                let lines = content.lines().map(str::trim_start).filter(|it| !it.starts_with("/*"));
+                Vec::from_iter(lines)
+                    .join(" ")
+                    .replace(": ", ":")
+                    .replace("; ", ";")
+                    .replace(" { ", "{")
+                    .replace("}  ", "}")
+            }
+            _ => content.into(),
+        };
+        (path, content)
     };
     FILES.iter().map(convert_file).collect()
 });
@@ -79,6 +92,25 @@ fn remove_comment_lines(script: &str) -> String {
         .lines()
         .flat_map(|line| [if is_comment(line.trim()) { "" } else { line }, "\n"])
         .collect()
+}
+
+/// Returns a line of a script without its indentation, and without the spaces beside punctuation outside
+/// strings. It keeps everything from the first character that may start another kind of literal.
+fn remove_spaces(line: &str) -> String {
+    const PUNCTUATION: &[char] = &['=', ',', ';', ':', '?', '|', '&', '<', '>', '(', ')', '{', '}'];
+    let (mut output, mut remainder, mut is_in_string) = (String::new(), line.trim_start(), false);
+    while let Some(character) = remainder.chars().next() {
+        if character == '\\' || (!is_in_string && "`'/".contains(character)) {
+            break;
+        }
+        remainder = &remainder[character.len_utf8()..];
+        is_in_string ^= character == '"';
+        let is_needless = character == ' '
+            && !is_in_string
+            && (output.ends_with(PUNCTUATION) || remainder.starts_with(PUNCTUATION));
+        output.extend((!is_needless).then_some(character));
+    }
+    output + remainder + "\n"
 }
 
 /// The service worker, after the declaration of the files that it caches.
@@ -145,6 +177,22 @@ mod tests {
     fn only_lines_without_code_are_emptied() {
         let script = "// a\n/**\n * b\n */\n/** c */ (d);\n\t/** e */\nf(); // g\n";
         assert_eq!(super::remove_comment_lines(script), "\n\n\n\n/** c */ (d);\n\nf(); // g\n");
+    }
+
+    #[test]
+    fn spaces_stay_in_literals_and_between_words() {
+        for (line, expected) in [
+            ("\tconst a = f(b, \"c, d\") ? e - -1 : {};", "const a=f(b,\"c, d\")?e - -1:{};\n"),
+            ("a = `b = ${c ? d : e}`;", "a=`b = ${c ? d : e}`;\n"),
+            ("a = /b = \"/, c;", "a=/b = \"/, c;\n"),
+            ("a = \"\\\" = \", b;", "a=\"\\\" = \", b;\n"),
+        ] {
+            assert_eq!(super::remove_spaces(line), expected);
+        }
+        // Each line is read by itself.
+        for (path, content) in super::SERVED_FILES.iter() {
+            assert!(content.lines().all(|line| line.matches('`').count() % 2 == 0), "{path}");
+        }
     }
 
     #[test]
