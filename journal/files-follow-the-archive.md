@@ -54,6 +54,10 @@ Measured with real processes, the `dev` profile (a handoff every 10 s), and one 
 |---|--:|--:|--:|--:|--:|
 | Upload | 155 s | 84% | 62 | 0.51 s | 1.26 s |
 | Download | 146 s | 90% | 54 | 0.78 s | 1.01 s |
+| Upload, second run | 148 s | 88% | 57 | 0.63 s | 1.08 s |
+| Download, second run | 153 s | 86% | 60 | 0.54 s | 1.30 s |
+
+The first run was a debug build, and the second an optimized one.
 
 ## What went wrong
 

@@ -96,7 +96,7 @@ struct UploadBody {
     content_type: String,
     /// At most `media_bytes` of `/v1/capabilities`.
     #[schema(minimum = 1)]
-    byte_count: u64,
+    byte_count: i32,
     /// The SHA-256 hash of the file, in hexadecimal.
     #[schema(pattern = "^[0-9A-Fa-f]{64}$")]
     sha256: String,
@@ -116,7 +116,8 @@ async fn create_upload(caller: Caller, Body(body): Body<UploadBody>) -> Result<C
     caller.require_key()?;
     let file = FileDescriptor {
         media_type: body.content_type.parse()?,
-        byte_count: body.byte_count.try_into().unwrap_or(u32::MAX),
+        byte_count: (body.byte_count.try_into())
+            .map_err(|_| create_syntax_problem("byte_count", "must be positive"))?,
         sha256: parse_hash(&body.sha256)?,
     };
     let request = MediaRequest::CreateUpload { purpose: body.purpose.into(), file, content: None };
