@@ -55,7 +55,7 @@ class GeneratedClientTest(unittest.TestCase):
         group_id = create_conversation.sync(
             body=models.ConversationBody([peer.account_id], "a"), **keyed
         ).conversation_id
-        message = send_message.sync(group_id, body=models.MessageBody("Hello"), **keyed)
+        message = send_message.sync(group_id, body=models.MessageBody(text="Hello"), **keyed)
         self.assertEqual((message.sequence, message.text), (1, "Hello"))
         group = set_title.sync(group_id, client=client, body=models.TitleBody("b"))
         self.assertEqual((group.title, len(group.members)), ("b", 2))
@@ -68,7 +68,7 @@ class GeneratedClientTest(unittest.TestCase):
         rows = list_conversations.sync(client=client).items
         self.assertEqual(rows[0].peer.handle, "first_peer")
         self.assertEqual(rows[1].last_message.account_id, peer.account_id)
-        create_post.sync(body=models.PostBody("Hello"), **keyed)
+        create_post.sync(body=models.PostBody(text="Hello"), **keyed)
         self.assertEqual(get_feed.sync(client=client).items[0].author.handle, "first_user")
         self.assertEqual(get_profile.sync("me", client=client).post_count, 1)
         self.assertEqual(get_profile.sync("unknown", client=client).code, "not_found")
