@@ -16,6 +16,7 @@ UNSTATED_RULES = [
     # Names need visible text.
     "^(display_name|title) must have a visible character$",
     "^(display_name|title) must have no line break, control character or direction override",
+    "^emoji must (be an emoji|have a visible character|have no line break)",
     # Fields depend on each other.
     "cannot be combined with",
     "is required with",

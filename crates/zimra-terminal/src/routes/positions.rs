@@ -83,7 +83,7 @@ async fn get_settings(caller: Caller) -> Result<Json<Settings>> {
 
 /// Changes the settings that are given.
 #[utoipa::path(
-    patch, path = "/v1/accounts/me/settings", tag = "accounts", request_body = SettingsBody,
+    patch, path = "/v1/accounts/me/settings", tag = "accounts", request_body = Option<SettingsBody>,
     responses((status = OK, description = "All settings.", body = Settings))
 )]
 async fn update_settings(
