@@ -43,6 +43,9 @@ The run queues there already batched more than the interval does. I expected a t
 
 ## What failed, and wrong guesses
 
+- **`owner_resolution = 3` is not the default.** With it, one run of `handoff_sweep.toml` at f5d4488 kept P1-P5 without an error, but failed eight criteria:
+  the handoff penalty in its region was 170 ms (limit 15), and the slowest send took 463 ms (limit 250). That run had no control. The setting also ends the
+  documented spreading of a city's handoffs.
 - **Ending pauses for control frames undid the batching of a saturated machine.** In a pair of simultaneous small clusters at a load average over 200, it raised
   context switches an operation from 2.3 to 3.2, and CPU time from 520 to 600 us. A thread whose interval is stretched now keeps its pauses.
 - **Removing the pacer's burst** was meant to spare quiet satellites a wake-up when an emulated frame reaches the socket. Context switches rose from 3.9 to 4.4 an operation.

@@ -54,8 +54,10 @@ pub struct ClusterConfig {
     /// serves them all without forwarding. The default, 5, groups no cells, so that workers have
     /// equal loads. Use 3 with city gateways; see journal/city-gateways.md.
     pub zone_resolution: u8,
-    /// Cells with one ancestor at this H3 resolution have the same owners, whatever their workers. A
-    /// send between them then stays on one satellite; see journal/one-batching-delay.md.
+    /// Cells with one ancestor at this H3 resolution have the same owners, whatever their workers. The
+    /// default, 5, spreads a city's handoffs over time. 3 keeps a send within a city on one
+    /// satellite, but hands the city off at once, so use it only where cities are lightly loaded;
+    /// see journal/one-batching-delay.md.
     pub owner_resolution: u8,
     /// A cell is handed to every satellite of a plane (1), or to every second or third. A stride of
     /// `n` moves `n` times fewer bytes, but makes every commit's round trip `n` times as long and
