@@ -134,7 +134,10 @@ impl Cluster {
             address: WorkerAddress { satellite, worker: 0 },
             cluster: SETTINGS.0.clone(),
             schedule: SETTINGS.1.clone(),
-            shared: SharedState::in_memory(IdCipher::new([1; 16]), Arc::new(MemoryStore::default())),
+            shared: SharedState::in_memory(
+                IdCipher::new([1; 16]),
+                Arc::new(MemoryStore::default()),
+            ),
             seed,
             replication: Default::default(),
             work_scale: 1,
