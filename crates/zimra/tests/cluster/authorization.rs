@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use zimra_protocol::hash::hash_bytes;
 
 use crate::harness::{Environment, LAGOS, Server};
 use crate::http::{PASSWORD, User, get_text};
@@ -12,6 +13,7 @@ const ROLES: [&str; 7] =
 
 /// The expected status for each of `ROLES`, then the request. Each `$name` belongs to the owner.
 /// `$direct` is the owner's conversation with the blocked user, which both can still open and read.
+/// Every signed-in account that knows the id of a file may read it.
 const CASES: &str = r#"
 201 201 201 201 201 201 201  POST /v1/accounts {"handle": "newcomer", "password": "correct horse"}
 409 409 409 409 409 409 409  POST /v1/accounts {"handle": "owner", "password": "wrong password"}
@@ -61,6 +63,22 @@ const CASES: &str = r#"
 204 403 404 404 404 401 401  DELETE /v1/conversations/$group/members/$guest
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$member {"role": "admin"}
 200 200 200 200 200 401 401  GET /v1/events
+200 200 200 200 200 200 200  GET /v1/capabilities
+201 201 201 201 201 401 401  POST /v1/media?purpose=post&content_type=image/png text
+201 201 201 201 201 401 401  POST /v1/uploads $declaration
+200 404 404 404 404 401 401  GET /v1/uploads/$upload
+204 404 404 404 404 401 401  PUT /v1/uploads/$upload/content?offset=0 text
+201 404 404 404 404 401 401  POST /v1/uploads/$upload/completion
+201 400 400 400 400 401 401  POST /v1/posts {"attachments": [{"media_id": "$file_for_post"}]}
+201 400 400 400 400 401 401  POST /v1/conversations/$group/messages {"attachments": [{"media_id": "$file_for_message"}]}
+204 400 400 400 400 401 401  PUT /v1/accounts/me/avatar {"media_id": "$file_for_avatar"}
+200 200 200 200 200 401 401  GET /v1/media/$file_for_post
+200 200 200 200 200 401 401  GET /v1/media/$file_for_message
+200 200 200 200 200 401 401  GET /v1/media/$file_for_avatar
+204 403 403 403 403 401 401  DELETE /v1/media/$file_for_message
+404 404 404 404 404 401 401  GET /v1/media/$file_for_message
+204 204 204 204 204 401 401  DELETE /v1/accounts/me/avatar
+404 404 404 404 404 401 401  GET /v1/media/$file_for_avatar
 "#;
 
 struct Fixture {
@@ -89,6 +107,13 @@ impl Fixture {
             owner.expect_success(method, &path, "", Value::Null);
         }
         let password_change = json!({"current_password": PASSWORD, "password": "battery staple"});
+        let upload_file = |purpose| {
+            let path = format!("/v1/media?purpose={purpose}&content_type=image/png");
+            get_text(&owner.post(&path, purpose, json!("content")), "media_id")
+        };
+        let hash = String::from_iter(hash_bytes::<32>(b"text").map(|byte| format!("{byte:02x}")));
+        let declaration = json!({"purpose": "post", "content_type": "image/png", "byte_count": 4, "sha256": hash});
+        let upload = owner.post("/v1/uploads", "upload", declaration.clone());
         let variables = vec![
             ("$owner", owner.account_id.clone()),
             ("$member", member.account_id.clone()),
@@ -100,6 +125,11 @@ impl Fixture {
             ("$session", owner.add_device().1),
             ("$post", get_text(&owner.post("/v1/posts", "1", json!({"text": "text"})), "post_id")),
             ("$password_change", password_change.to_string()),
+            ("$declaration", declaration.to_string()),
+            ("$upload", get_text(&upload, "upload_id")),
+            ("$file_for_post", upload_file("post")),
+            ("$file_for_message", upload_file("message")),
+            ("$file_for_avatar", upload_file("avatar")),
         ];
         let anonymous = owner.with_token("");
         Self { users: [owner, member, former, stranger, blocked, revoked, anonymous], variables }
