@@ -166,7 +166,7 @@ async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<(
     timer
         .measure_write(user, async || Ok(UpdateSettings { share_read_position: Some(true) }))
         .await?;
-    timer.measure_read(user, GetSettings, 1).await
+    timer.measure_read(user, GetSettings, None).await
 }
 
 async fn measure_conversations(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> {

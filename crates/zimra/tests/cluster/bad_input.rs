@@ -104,14 +104,19 @@ fn every_write_refuses_an_unknown_field() {
     for (path, operations) in document["paths"].as_object().unwrap() {
         let path = path.replace("{id}", UNKNOWN_ID).replace("{account_id}", UNKNOWN_ID);
         let path = path.replace("{sequence}", "1");
-        for method in operations.as_object().unwrap().keys().filter(|&method| method != "get") {
-            let request = format!(r#"{} {path} {{"attachments": []}}"#, method.to_uppercase());
+        for (method, operation) in operations.as_object().unwrap() {
+            let is_file =
+                operation["requestBody"]["content"]["application/octet-stream"].is_object();
+            if method == "get" || is_file {
+                continue;
+            }
+            let request = format!(r#"{} {path} {{"stickers": []}}"#, method.to_uppercase());
             let problem = describe_problem(&user, &request, &[("Idempotency-Key", "key")]);
-            assert_eq!(problem, "400 invalid_request attachments", "{request}");
+            assert_eq!(problem, "400 invalid_request stickers", "{request}");
             write_count += 1;
         }
     }
-    assert!(write_count >= 19, "the document has only {write_count} writes");
+    assert!(write_count >= 29, "the document has only {write_count} writes");
     let schemas = document["components"]["schemas"].as_object().unwrap();
     for (name, schema) in schemas.iter().filter(|(name, _)| name.ends_with("Body")) {
         assert_eq!(schema["additionalProperties"], false, "{name}");
