@@ -8,6 +8,7 @@ mod certificate;
 mod client_stream;
 mod connections;
 mod extract;
+mod memory_allowances;
 mod model;
 mod monitoring;
 mod openapi;
@@ -17,7 +18,6 @@ mod problem;
 mod routes;
 mod server;
 mod stream_compression;
-mod unsent_replies;
 mod web;
 
 pub use caller::get_bearer_token;

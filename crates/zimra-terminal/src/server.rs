@@ -23,9 +23,9 @@ use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use crate::caller::parse_bearer_token;
 use crate::certificate::{Certificate, TlsFiles};
 use crate::connections::{Connections, IDLE_TIMEOUT, compute_connection_limit};
+use crate::memory_allowances::MemoryAllowances;
 use crate::monitoring::{self, Monitor};
 use crate::stream_compression::parse_coding;
-use crate::unsent_replies::UnsentReplies;
 use crate::{problem, routes, web};
 
 /// How long a browser may reuse the answer to a preflight request.
@@ -141,14 +141,14 @@ fn build_cors_layer() -> CorsLayer {
 }
 
 async fn count_unsent_reply(
-    State(replies): State<UnsentReplies>,
+    State(replies): State<MemoryAllowances>,
     request: Request,
     next: Next,
 ) -> problem::Result<Response> {
     let authorization = request.headers().get(header::AUTHORIZATION).cloned();
     let authorization = authorization.filter(|_| request.method().is_safe());
     let response = next.run(request).await;
-    let authorization = authorization.filter(|_| UnsentReplies::is_counted(&response));
+    let authorization = authorization.filter(|_| MemoryAllowances::is_counted(&response));
     match authorization.as_ref().and_then(parse_bearer_token).and_then(|text| text.parse().ok()) {
         Some(token) => replies.count_response(token, response).await,
         None => Ok(response),
@@ -195,7 +195,10 @@ fn add_middleware(router: Router, client: Client) -> Router {
         set_default_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         set_default_header(header::CACHE_CONTROL, "no-store"),
         build_cors_layer(),
-        middleware::from_fn_with_state(UnsentReplies::new(client), count_unsent_reply),
+        middleware::from_fn_with_state(
+            MemoryAllowances::new(client, "unread reply bytes"),
+            count_unsent_reply,
+        ),
         RequestBodyTimeoutLayer::new(IDLE_TIMEOUT),
         DefaultBodyLimit::max(MAX_REQUEST_BYTES),
     );

@@ -39,7 +39,7 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(annotations::build_router())
         .merge(positions::build_router())
         .merge(events::build_router())
-        .merge(media::build_router())
+        .merge(media::build_router(client.clone()))
         .merge(capabilities::build_router())
         .split_for_parts();
     complete_document(&mut document);

@@ -1,6 +1,8 @@
 //! Files through HTTP and the Rust client, and on the satellites' disks.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use serde_json::{Value, json};
 use ureq::Body;
@@ -10,7 +12,7 @@ use zimra_client::{Error, ErrorCode, generate_key};
 use zimra_protocol::hash::hash_bytes;
 
 use crate::deleted_text::list_files_with_text;
-use crate::harness::{DHAKA, Environment, LAGOS, wait_until};
+use crate::harness::{DHAKA, Environment, LAGOS, TIMEOUT, wait_until};
 use crate::http::{User, get_text, read_json, resume_cluster};
 use crate::rust_client::sign_up;
 
@@ -156,4 +158,38 @@ async fn media_methods_work() -> Result<(), Error> {
         ErrorCode::NotFound
     );
     Ok(())
+}
+
+#[test]
+fn unfinished_upload_bodies_are_limited_for_each_account() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let [ada, bob] = ["ada", "bob"].map(|handle| User::sign_up(&server, handle));
+    // The terminal answers 100 when it starts to read the body.
+    let start_upload = |user: &User| {
+        let mut socket = TcpStream::connect(server.url.trim_start_matches("http://")).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let head = format!(
+            "POST /v1/media?purpose=post HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
+             Idempotency-Key: key\r\nContent-Type: image/png\r\nContent-Length: 1048576\r\n\
+             Expect: 100-continue\r\n\r\n",
+            user.token
+        );
+        socket.write_all(head.as_bytes()).unwrap();
+        let mut status_line = [0; 12];
+        socket.read_exact(&mut status_line).unwrap();
+        (str::from_utf8(&status_line[9..]).unwrap().parse::<u16>().unwrap(), socket)
+    };
+    let (revoked, session_id) = bob.add_device();
+    bob.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
+
+    // The shared allowance has 32 MiB, and that of an account 16 MiB.
+    let uploads = Vec::from_iter((0..48).map(|_| start_upload(&ada)));
+    assert!(uploads.iter().all(|upload| upload.0 == 100));
+    assert_eq!([start_upload(&ada).0, start_upload(&revoked).0], [429, 401]);
+    let content = generate_content(100_000);
+    assert_eq!(upload_file(&bob, "large", "image/png", &content).0, 201);
+    assert_eq!(upload_file(&ada, "small", "image/png", MARKER).0, 201);
+    drop(uploads);
+    wait_until("the allowance is released", || start_upload(&ada).0 == 100);
 }

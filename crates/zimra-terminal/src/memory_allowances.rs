@@ -1,6 +1,6 @@
-//! [`UnsentReplies`]: bounds the memory of the replies that applications have not read yet.
+//! [`MemoryAllowances`]: bounds the memory of the bodies that wait for an application.
 //!
-//! A token does not show its account, and finding that takes a round trip. So replies first use a
+//! A token does not show its account, and finding that takes a round trip. So bodies first use a
 //! shared allowance, and only those beyond it are counted for their accounts.
 
 use std::collections::HashMap;
@@ -16,9 +16,9 @@ use zimra_protocol::limits::MAX_FRAME_BYTES;
 use crate::caller::READ_TIMEOUT;
 use crate::problem::Result;
 
-/// A reply up to this size is no larger than the state of its connection.
-const MAX_UNCOUNTED_BYTES: usize = 32 * 1024;
-/// An allowance that holds this much takes no further reply.
+/// A body up to this size is no larger than the state of its connection.
+pub(crate) const MAX_UNCOUNTED_BYTES: usize = 32 * 1024;
+/// An allowance that holds this much takes no further body.
 const SHARED_ALLOWANCE_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const ACCOUNT_ALLOWANCE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -26,18 +26,43 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// `None` stands for the shared allowance.
 type Allowance = Option<AccountId>;
 
-/// Clones share the counts.
+/// The allowances for one kind of body. Clones share the counts.
 #[derive(Clone)]
-pub(crate) struct UnsentReplies {
+pub(crate) struct MemoryAllowances {
     client: Client,
+    /// Names the counted bytes in a refusal.
+    description: &'static str,
     bytes_by_allowance: Arc<Mutex<HashMap<Allowance, usize>>>,
 }
 
-/// The content of a reply, which counts until its last byte has been written or discarded.
+/// Bytes that count in an allowance until this is dropped.
+pub(crate) struct Reservation {
+    size_bytes: usize,
+    allowance: Allowance,
+    allowances: MemoryAllowances,
+}
+
+impl Reservation {
+    /// Keeps the reservation until the last reference to `content` is dropped.
+    pub(crate) fn attach_content(self, content: Bytes) -> Bytes {
+        Bytes::from_owner(CountedContent { content, _reservation: self })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut entry) = self.allowances.lock_counts().entry(self.allowance) {
+            *entry.get_mut() -= self.size_bytes;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
 struct CountedContent {
     content: Bytes,
-    allowance: Allowance,
-    replies: UnsentReplies,
+    _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for CountedContent {
@@ -46,20 +71,10 @@ impl AsRef<[u8]> for CountedContent {
     }
 }
 
-impl Drop for CountedContent {
-    fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.replies.lock_counts().entry(self.allowance) {
-            *entry.get_mut() -= self.content.len();
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
-    }
-}
-
-impl UnsentReplies {
-    pub(crate) fn new(client: Client) -> Self {
-        Self { client: client.with_timeout(READ_TIMEOUT), bytes_by_allowance: Arc::default() }
+impl MemoryAllowances {
+    pub(crate) fn new(client: Client, description: &'static str) -> Self {
+        let client = client.with_timeout(READ_TIMEOUT);
+        Self { client, description, bytes_by_allowance: Arc::default() }
     }
 
     /// Returns whether `response` must pass through [`Self::count_response`].
@@ -67,7 +82,7 @@ impl UnsentReplies {
         response.body().size_hint().exact().is_some_and(|size| size > MAX_UNCOUNTED_BYTES as u64)
     }
 
-    /// Counts the `response` to a read with `token`, or refuses it.
+    /// Counts the `response` to a read with `token` until it is written or discarded, or refuses it.
     pub(crate) async fn count_response(
         &self,
         token: Token,
@@ -76,18 +91,27 @@ impl UnsentReplies {
         let (parts, body) = response.into_parts();
         let content = axum::body::to_bytes(body, usize::MAX).await;
         let content = content.expect("a body of known size is in memory");
+        let reservation = self.reserve_bytes(token, content.len()).await?;
+        Ok(Response::from_parts(parts, Body::from(reservation.attach_content(content))))
+    }
+
+    /// Counts `size_bytes` for a request with `token`, or refuses it.
+    pub(crate) async fn reserve_bytes(
+        &self,
+        token: Token,
+        size_bytes: usize,
+    ) -> Result<Reservation> {
         let mut allowance = None;
-        if !self.try_add_bytes(allowance, content.len(), SHARED_ALLOWANCE_BYTES) {
+        if !self.try_add_bytes(allowance, size_bytes, SHARED_ALLOWANCE_BYTES) {
             let profile = self.client.create_session(token).get_own_profile().await?;
             allowance = Some(profile.account.account_id);
-            if !self.try_add_bytes(allowance, content.len(), ACCOUNT_ALLOWANCE_BYTES) {
+            if !self.try_add_bytes(allowance, size_bytes, ACCOUNT_ALLOWANCE_BYTES) {
                 let detail =
-                    format!("the account has {ACCOUNT_ALLOWANCE_BYTES} unread reply bytes");
+                    format!("the account has {ACCOUNT_ALLOWANCE_BYTES} {}", self.description);
                 Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(RETRY_DELAY))?;
             }
         }
-        let content = CountedContent { content, allowance, replies: self.clone() };
-        Ok(Response::from_parts(parts, Body::from(Bytes::from_owner(content))))
+        Ok(Reservation { size_bytes, allowance, allowances: self.clone() })
     }
 
     fn try_add_bytes(&self, allowance: Allowance, size_bytes: usize, limit_bytes: usize) -> bool {
