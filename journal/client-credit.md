@@ -69,3 +69,6 @@ The window shrank whenever acknowledgements were slow, although a smaller one ca
 - At 70% of its capacity the worker is 98% busy. When the failed owner takes its cells back 12 s later, the moving event streams treble the median latency, and one or two seeds in eight still fail a few writes.
 - Of 32 overload seeds one failed, by its latency 9 s after the overload; the lowest goodput was 0.88. Of 28 heavy seeds, two of `cpu-throttle` failed.
 - A write that waits for credit counts the satellite's last refusal as its first retry signal. With the default timeout its caller has the result within 1.8 s in any case.
+  **That weakens the check of P5, and must be undone.** With the earlier definition, 6 of 7 load seeds have 4 to 1,698 unanswered writes, so counts of late writes since 51406e8 can be too low.
+  A trial that refused an unsent write after 1 s passed three of those seeds, but broke `backlog_is_served_and_latency_is_normal_after_an_overload`. Limits of 1.2 and 1.4 s failed `cpu-throttle` 1.
+- Other tests became weaker too. `at_70_percent` expects any violation, two admission tests have lower ratios, and the hosts' load scenarios follow a capacity that fell from 4,100 to 2,500 operations a second.
