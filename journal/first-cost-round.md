@@ -27,6 +27,17 @@ Each change has its own entry. This one records what whole builds did on a quiet
 | `peak`, 40 s, with `owner_resolution = 3` | f5d4488 | Passed on 15.1 cores: 52 ms for sends around handoffs, and 1,435 bytes an account in a handoff |
 | `rich_peak`, the same | f5d4488 | 15.8 cores, 54 ms and 1,450 bytes. Its feed load p99 of 25.6 ms missed the limit of 25. |
 
+With the default `owner_resolution`, one run each on a fifth machine, without steal:
+
+| `request_interval_ms` | Scenario | Operations per core-second | Handoff send p99; feed load p99, ms | Context switches; syncs an operation | Memory, GB |
+|--:|---|--:|---|---|--:|
+| 7, the default | `peak`, 40 s | 1,598 | 59.3; **25.3** | 6.64; 0.55 | 17.8 |
+| 0 | | 1,578 | 62.6; 23.9 | 6.69; 0.56 | 17.6 |
+| 7 | Fleet | 2,726 | 63.1; **31.8** | 3.41; 0.32 | 23.1 |
+| 0 | | 2,587 | 64.6; **34.3** | 3.47; 0.32 | 23.0 |
+
+Fleet had 0.23 syncs an operation at 964eba2. The shorter delay before a send's second commit is the probable cause of the rise.
+
 ## Conclusions
 
 - **No change has lowered a fleet's CPU time.** At 0c4d2b8 the kernel had 6.8 of 17 cores, the C library and the allocator 2.2, and no module of Zimra more than 0.9.

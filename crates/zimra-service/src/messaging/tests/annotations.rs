@@ -3,6 +3,10 @@
 use futures::future::join;
 use zimra_protocol::api::{MessageContent, SendOptions};
 use zimra_protocol::limits::{MAX_ANNOTATION_DISTANCE, MAX_EDIT_AGE, MAX_EDITS};
+use zimra_social::messaging::{
+    AppendAnnotation, Content, FoundEdits, encode_content, is_outdated_error,
+};
+use zimra_social::streams::Record;
 
 use super::repeats::set_suspended;
 use super::*;
@@ -10,6 +14,11 @@ use crate::testing::user::{LIMA, PASSWORD};
 
 /// Long enough for every record to move to the archive.
 const ARCHIVE_TIME: Duration = Duration::from_secs(300);
+
+/// Returns a cluster that archives a record long before [`MAX_EDIT_AGE`].
+fn create_archiving_cluster() -> TestCluster {
+    create_cluster_with(|config| config.archive_tail_age_s = 5)
+}
 
 fn build_edit(conversation_id: ConversationId, sequence: u64, text: &str) -> ConversationRequest {
     ConversationRequest::EditMessage { conversation_id, sequence, text: text.into() }
@@ -170,6 +179,51 @@ fn edit_that_races_with_a_deletion_is_refused_or_erased() {
         )));
         let history = Vec::from_iter(near.list_history(id).iter().map(describe_message));
         assert!(history.iter().all(|it| it.starts_with("Deleted")), "{history:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "secret")]
+fn edit_is_outdated_once_the_tombstone_of_its_message_has_left_the_tail() {
+    let cluster = create_archiving_cluster();
+    let (near, far, id) = create_far_pair(&cluster);
+    near.send_text(id, "text").unwrap();
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    let edits = FoundEdits::from_state(&cluster.get_state(near.key.cell), conversation);
+    let created_at = cluster.get_time().wall;
+    near.execute(ConversationRequest::DeleteMessage { conversation_id: id, sequence: 1 }).unwrap();
+    cluster.advance_time(ARCHIVE_TIME);
+    let stream = conversation.into();
+    assert_eq!(cluster.get_state(near.key.cell).streams.get_archived_sequence(stream), 1);
+
+    let body = encode_content(&Content::Edit { target_sequence: 1, text: "secret".into() });
+    let record = Record { sender: near.key, idempotency_key: None, created_at, body };
+    let target = Some((near.key, created_at));
+    let build_command = |append| AppendAnnotation { append, target, edits: edits.clone() };
+    let holder = cluster.get_holder(near.key.cell);
+    let result = cluster.block_on(holder.append_record(stream, record, None, build_command));
+    assert_eq!(Vec::from_iter(near.list_history(id).iter().map(describe_message)), ["Deleted"]);
+    assert!(result.is_err_and(|error| is_outdated_error(&error)));
+}
+
+#[test]
+#[should_panic(expected = "secret")]
+fn deletion_that_a_forced_recovery_repeats_erases_the_edits_too() {
+    for edit_wait in [Duration::ZERO, ARCHIVE_TIME] {
+        let cluster = create_archiving_cluster();
+        let (near, far, id) = create_far_pair(&cluster);
+        near.send_text(id, "text").unwrap();
+        cluster.advance_time(ARCHIVE_TIME);
+        near.execute(build_edit(id, 1, "secret")).unwrap();
+        cluster.advance_time(edit_wait);
+        let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+        near.execute(ConversationRequest::DeleteMessage { conversation_id: id, sequence: 1 })
+            .unwrap();
+        cluster.advance_time(ARCHIVE_TIME);
+        recover_cell();
+        cluster.advance_time(ARCHIVE_TIME);
+        let history = Vec::from_iter(far.list_history(id).iter().map(describe_message));
+        assert_eq!(history, ["Deleted", "DeletedAnnotation"], "edit_wait={edit_wait:?}");
     }
 }
 

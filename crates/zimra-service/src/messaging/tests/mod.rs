@@ -33,6 +33,7 @@ mod unread;
 
 use std::time::Duration;
 
+use zimra_config::ClusterConfig;
 use zimra_protocol::api::{
     Conversation, ConversationRequest, Event, EventBody, Message, MessageRange, PostRequest,
     Request, Response, SyncPage, SyncPosition,
@@ -47,9 +48,14 @@ const DELIVERY_TIME: Duration = Duration::from_secs(1);
 
 /// Returns a cluster without limits on the rate of writes, whose background commits are slow.
 fn create_cluster() -> TestCluster {
+    create_cluster_with(|_| {})
+}
+
+fn create_cluster_with(edit_config: impl FnOnce(&mut ClusterConfig)) -> TestCluster {
     let cluster = TestCluster::with_config(|config| {
         config.limits.account_writes.burst = u32::MAX;
         config.limits.account_new_conversations.burst = u32::MAX;
+        edit_config(config);
     });
     cluster.set_background_delay(Duration::from_millis(100));
     cluster
