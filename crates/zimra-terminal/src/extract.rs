@@ -131,6 +131,16 @@ fn find_field(error: &serde_path_to_error::Error<impl Display>, container: &str)
     remainder.map_or(container, |(field, _)| field).to_owned()
 }
 
+/// Reads an optional sequence number, whose schema is `int64`.
+pub(crate) fn deserialize_sequence<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> std::result::Result<Option<u64>, D::Error> {
+    let sequence: Option<i64> = serde::Deserialize::deserialize(deserializer)?;
+    let convert =
+        |it| u64::try_from(it).map_err(|_| serde::de::Error::custom("must not be negative"));
+    sequence.map(convert).transpose()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -40,9 +40,11 @@ struct MessageBody {
     attachments: Vec<NewAttachment>,
     /// An earlier record of the conversation, which the message quotes.
     #[schema(minimum = 1)]
+    #[serde(default, deserialize_with = "crate::extract::deserialize_sequence")]
     reply_to_sequence: Option<u64>,
     /// The last record that the caller has read. The send raises the read position only that far,
     /// and without it to the new message.
+    #[serde(default, deserialize_with = "crate::extract::deserialize_sequence")]
     read_sequence: Option<u64>,
 }
 

@@ -27,8 +27,10 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 struct PositionUpdate {
     conversation_id: ConversationId,
     /// The last record that this device has received.
+    #[serde(default, deserialize_with = "crate::extract::deserialize_sequence")]
     delivered_sequence: Option<u64>,
     /// The last record that the caller has read. It counts as delivered too.
+    #[serde(default, deserialize_with = "crate::extract::deserialize_sequence")]
     read_sequence: Option<u64>,
 }
 

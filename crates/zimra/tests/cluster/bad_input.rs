@@ -7,6 +7,7 @@ use crate::http::{User, get_text, read_json};
 
 /// The expected status, code and field (`-` for none), then the request.
 const CASES: &str = r#"
+400 invalid_request read_sequence POST $conversation/messages {"text": "a", "read_sequence": 9223372036854775808}
 400 invalid_request body POST /v1/posts text=hello
 400 invalid_request body POST /v1/posts ["hello", null]
 400 invalid_request body POST /v1/posts {"text": "hello"
