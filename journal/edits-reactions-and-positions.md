@@ -28,7 +28,12 @@ have cost every reaction a search of the archive.
 The message may be archived, so the proposer reads it, and the cell forgets a deletion once the archive has it. The first
 version refused an edit with a retry signal if the conversation's deletion count had changed since that read. In the
 simulator, 2 of 120 seeds then had a retry signal without a fault. The edit is now outdated only if the partition has also
-stored an erasure meanwhile, and the handler then reads again by itself.
+stored a batch meanwhile, and the handler then reads again by itself. Testing only for batches with erasures was wrong: a
+message that is deleted in the tail is archived as a tombstone, with no erasure.
+
+A forced recovery repeats the erasures that archive holders report, and at first left the edits readable: those that the lost
+history had erased in its tail are in no report. The command now erases the edits in the tail, and the holder first reads
+the archived ones, because a full batch can end between a message and its edit.
 
 ## Positions
 

@@ -11,6 +11,7 @@ use super::calls::{BACKGROUND_OPTIONS, FindErasures, call_holder, probe_copy};
 use super::candidates::{SearchScope, probe_other_copies};
 use super::early_erasures::merge_first_erasures;
 use crate::Service;
+use crate::messaging::erase_edited_messages;
 
 /// The indexes that one recovery skips span about this many partitions.
 const MAX_CONCURRENT_PROBES: usize = 32;
@@ -40,7 +41,7 @@ pub(super) async fn repeat_lost_erasures(service: &Service, id: PartitionId) -> 
         let erasures = match merge_first_erasures(replies.into_iter().flatten().flatten()) {
             Some(manifest) => {
                 versions.end = manifest.version + 1;
-                manifest.erasures
+                Box::pin(erase_edited_messages(service, id.cell, manifest.erasures)).await?
             }
             None if has_failure => break,
             None => Vec::new(),

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::api::Response;
 use zimra_protocol::limits::EMOJI_BYTES;
-use zimra_protocol::{ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{CellId, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
-    AppendAnnotation, Content, FoundEdits, RefuseMessage, decode_annotation, encode_content,
-    get_reach, is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
+    AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RefuseMessage,
+    decode_annotation, encode_content, get_reach, is_edit_of, is_live_message, is_outdated_error,
+    list_unchecked_recipients,
 };
-use zimra_social::streams::Record;
+use zimra_social::streams::{Record, RecordId};
 
 use super::messages::{AreAllBlocked, build_message, check_peer_if_needed};
 use super::record_cache::cache_record;
@@ -161,6 +162,33 @@ pub(super) async fn read_message(
         records.iter().filter(|(_, it)| is_edit_of(it, sequence)).map(|it| it.0).collect();
     records.retain(|it| it.0 == sequence);
     Ok((records.pop().map(|it| it.1), FoundEdits { sequences, ..start }))
+}
+
+/// Erases with their edits those of `ids` whose conversation has edits, and returns the others.
+pub(crate) async fn erase_edited_messages(
+    service: &Service,
+    cell: CellId,
+    mut ids: Vec<RecordId>,
+) -> Result<Vec<RecordId>, Error> {
+    loop {
+        let edited = {
+            let state = service.host.read_cell(cell)?;
+            ids.iter().enumerate().find_map(|(index, &(stream, sequence))| {
+                let conversation = stream.to_conversation(cell)?;
+                let may_have_edits = get_reach(&state, conversation).edit_distance > 0
+                    && state.streams.has_record(conversation.into(), sequence);
+                may_have_edits.then_some((index, conversation, sequence))
+            })
+        };
+        let Some((index, conversation, sequence)) = edited else { return Ok(ids) };
+        repeat_while_outdated(async || {
+            let (_, edits) = read_message(service, conversation, sequence, true).await?;
+            let erase = EraseMessage { conversation, sequence, now: service.host.get_time().wall };
+            service.propose_command(cell, EraseWithEdits { erase, edits }).await
+        })
+        .await?;
+        ids.remove(index);
+    }
 }
 
 /// Runs `write`, which proposes the result of [`read_message`], until that was still current.

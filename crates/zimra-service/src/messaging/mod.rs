@@ -62,6 +62,7 @@ use crate::Service;
 use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::{Caller, execute_write};
+pub(crate) use annotations::erase_edited_messages;
 use annotations::{
     Annotation, AnnotationWrite, StoreAnnotation, StoredAnnotation, repeat_while_outdated,
     store_annotation,

@@ -46,8 +46,8 @@ pub struct FoundEdits {
     pub checked_sequence: u64,
     /// The deletions of the conversation at that time.
     pub deletion_count: u64,
-    /// The last batch with erasures that the conversation's archive partition had stored.
-    pub erasure_version: u64,
+    /// The last batch that the conversation's archive partition had stored.
+    pub archive_version: u64,
 }
 
 impl FoundEdits {
@@ -59,7 +59,7 @@ impl FoundEdits {
             sequences: Vec::new(),
             checked_sequence: state.streams.get_last_sequence(stream),
             deletion_count: state.messaging.conversations.get_deletion_count(conversation),
-            erasure_version: partition.map_or(0, |it| it.erasure_version),
+            archive_version: partition.map_or(0, |it| it.version),
         }
     }
 }
@@ -163,11 +163,12 @@ fn check_target(
         let detail = format!("a message can be edited for {} minutes", MAX_EDIT_AGE.as_secs() / 60);
         return refuse(ErrorCode::LimitExceeded, detail);
     }
-    // The cell forgets a deletion once the archive has it, and no later one would erase this edit.
+    // The cell forgets a deletion once the archive has its erasure or tombstone,
+    // and no later one would erase this edit.
     let now = FoundEdits::from_state(state, conversation);
     if tail_record.is_none()
         && now.deletion_count != edits.deletion_count
-        && now.erasure_version != edits.erasure_version
+        && now.archive_version != edits.archive_version
     {
         return Err(create_outdated_error());
     }
@@ -192,6 +193,18 @@ pub(super) fn erase_with_edits(
     Ok(())
 }
 
+/// Returns the edits of the message `target` that are not archived.
+pub(crate) fn list_tail_edits(
+    state: &CellState,
+    conversation: ConversationKey,
+    target: u64,
+) -> impl Iterator<Item = u64> {
+    let sequences = target + 1..=target + get_reach(state, conversation).edit_distance;
+    let records = (!sequences.is_empty())
+        .then(|| state.streams.list_tail_records(conversation.into(), sequences));
+    records.into_iter().flatten().filter(move |(_, it)| is_edit_of(it, target)).map(|it| it.0)
+}
+
 /// Returns all edits of the message `target`: those in `found`, and those appended since.
 fn list_edits(
     state: &CellState,
@@ -199,17 +212,17 @@ fn list_edits(
     target: u64,
     found: &FoundEdits,
 ) -> Result<Vec<u64>, Error> {
-    let (stream, mut sequences) = (conversation.into(), found.sequences.clone());
+    let mut sequences = found.sequences.clone();
     let unchecked = found.checked_sequence.max(target) + 1
         ..=target + get_reach(state, conversation).edit_distance;
     if unchecked.is_empty() {
         return Ok(sequences);
     }
-    if *unchecked.start() <= state.streams.get_archived_sequence(stream) {
+    if *unchecked.start() <= state.streams.get_archived_sequence(conversation.into()) {
         return Err(create_outdated_error());
     }
-    let records = state.streams.list_tail_records(stream, unchecked);
-    sequences.extend(records.filter(|(_, record)| is_edit_of(record, target)).map(|it| it.0));
+    sequences
+        .extend(list_tail_edits(state, conversation, target).filter(|it| unchecked.contains(it)));
     Ok(sequences)
 }
 

@@ -38,6 +38,7 @@ mod view;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
+pub(crate) use annotations::list_tail_edits;
 pub use annotations::{
     AppendAnnotation, EraseWithEdits, FoundEdits, Reach, get_reach, is_edit_of, is_outdated_error,
 };

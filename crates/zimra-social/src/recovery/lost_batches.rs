@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, PostKey, Timestamp};
 
 use crate::media::DeleteMedia;
-use crate::messaging::EraseMessage;
+use crate::messaging::{EraseMessage, list_tail_edits};
 use crate::publishing::{DeletePost, start_post_recount};
 use crate::streams::{RecordId, RecordRef, StreamId, StreamKey, Streams};
 use crate::{CellState, Command, Effects, Table};
@@ -43,7 +43,8 @@ pub struct RepeatErasures {
     pub now: Timestamp,
 }
 
-/// Deletes those of `ids` that are messages, posts or files, as their senders would.
+/// Deletes those of `ids` that are messages, posts or files, as their senders would. Of the edits of a
+/// message, it deletes those that are not archived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteRecords {
     /// The records.
@@ -122,7 +123,12 @@ pub(super) fn delete_records(
     DeleteRecords { ids, now }: DeleteRecords,
     effects: &mut Effects,
 ) {
-    for (stream, sequence) in ids {
+    let edits = Vec::from_iter(ids.iter().flat_map(|&(stream, sequence)| {
+        let conversation = stream.to_conversation(state.cell);
+        let edits = conversation.map(|it| list_tail_edits(state, it, sequence));
+        edits.into_iter().flatten().map(move |edit| (stream, edit))
+    }));
+    for (stream, sequence) in ids.into_iter().chain(edits) {
         let (key, command): (_, Command) = match stream.to_conversation(state.cell) {
             Some(conversation) => {
                 (conversation.into(), EraseMessage { conversation, sequence, now }.into())

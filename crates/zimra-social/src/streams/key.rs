@@ -149,7 +149,7 @@ impl StreamId {
     }
 
     /// Reverses [`StreamKey::to_id`] in `cell`, if the stream is a conversation.
-    pub(crate) fn to_conversation(self, cell: CellId) -> Option<ConversationKey> {
+    pub fn to_conversation(self, cell: CellId) -> Option<ConversationKey> {
         let (owner, value) =
             (AccountKey { cell, index: self.owner }, self.discriminator >> KIND_BITS);
         match self.discriminator % (1 << KIND_BITS) {

@@ -4,7 +4,7 @@ use futures::future::join;
 use zimra_protocol::api::{MessageContent, SendOptions};
 use zimra_protocol::limits::{MAX_ANNOTATION_DISTANCE, MAX_EDIT_AGE, MAX_EDITS};
 use zimra_social::messaging::{
-    AppendAnnotation, Content, FoundEdits, encode_content, is_outdated_error,
+    AppendAnnotation, Content, EraseMessage, FoundEdits, encode_content, is_outdated_error,
 };
 use zimra_social::streams::Record;
 
@@ -55,7 +55,7 @@ fn describe_row(user: TestUser) -> (String, u64, u64) {
 
 #[test]
 fn any_page_has_the_current_text_and_reactions() {
-    let cluster = create_cluster();
+    let cluster = create_archiving_cluster();
     let (near, far, id) = create_far_pair(&cluster);
     far.send_text(id, "helo").unwrap();
     (0..300).for_each(|_| drop(near.send_text(id, "filler").unwrap()));
@@ -80,7 +80,7 @@ fn any_page_has_the_current_text_and_reactions() {
 
 #[test]
 fn annotations_change_neither_the_unread_count_nor_the_last_message() {
-    let cluster = create_cluster();
+    let cluster = create_archiving_cluster();
     let (near, far, id) = create_far_pair(&cluster);
     let stream = far.subscribe(None);
     for text in ["first", "secnd"] {
@@ -119,7 +119,7 @@ fn annotations_change_neither_the_unread_count_nor_the_last_message() {
 #[test]
 fn deletion_erases_the_edits_of_its_message_wherever_they_are() {
     for (first_wait, second_wait) in [(0, 0), (1, 0), (1, 1)] {
-        let cluster = create_cluster();
+        let cluster = create_archiving_cluster();
         let (near, far, id) = create_far_pair(&cluster);
         far.send_text(id, "secret 0").unwrap();
         far.execute(build_edit(id, 1, "secret 1")).unwrap();
@@ -166,7 +166,7 @@ fn deletion_erases_the_edits_of_its_message_wherever_they_are() {
 #[test]
 fn edit_that_races_with_a_deletion_is_refused_or_erased() {
     for (wait, is_edit_first) in [(0, false), (0, true), (1, false), (1, true)] {
-        let cluster = create_cluster();
+        let cluster = create_archiving_cluster();
         let (near, _, id) = create_far_pair(&cluster);
         near.send_text(id, "text").unwrap();
         cluster.advance_time(wait * ARCHIVE_TIME);
@@ -183,7 +183,6 @@ fn edit_that_races_with_a_deletion_is_refused_or_erased() {
 }
 
 #[test]
-#[should_panic(expected = "secret")]
 fn edit_is_outdated_once_the_tombstone_of_its_message_has_left_the_tail() {
     let cluster = create_archiving_cluster();
     let (near, far, id) = create_far_pair(&cluster);
@@ -207,7 +206,6 @@ fn edit_is_outdated_once_the_tombstone_of_its_message_has_left_the_tail() {
 }
 
 #[test]
-#[should_panic(expected = "secret")]
 fn deletion_that_a_forced_recovery_repeats_erases_the_edits_too() {
     for edit_wait in [Duration::ZERO, ARCHIVE_TIME] {
         let cluster = create_archiving_cluster();
@@ -228,9 +226,29 @@ fn deletion_that_a_forced_recovery_repeats_erases_the_edits_too() {
 }
 
 #[test]
+fn repeated_deletion_erases_an_archived_edit_that_no_lost_batch_names() {
+    let cluster = create_archiving_cluster();
+    let (near, far, id) = create_far_pair(&cluster);
+    near.send_text(id, "text").unwrap();
+    near.execute(build_edit(id, 1, "secret")).unwrap();
+    cluster.advance_time(ARCHIVE_TIME);
+    let (cell, now) = (near.key.cell, cluster.get_time().wall);
+    let recover_cell = cluster.prepare_forced_recovery(cell);
+    // A full batch can end between the erasure of a message and that of its edit.
+    let conversation = ConversationKey::from_pair(near.key, far.key);
+    let erasure = EraseMessage { conversation, sequence: 1, now };
+    cluster.block_on(cluster.get_holder(cell).propose_command(cell, erasure)).unwrap();
+    cluster.advance_time(ARCHIVE_TIME);
+    recover_cell();
+    cluster.advance_time(ARCHIVE_TIME);
+    let history = Vec::from_iter(far.list_history(id).iter().map(describe_message));
+    assert_eq!(history, ["Deleted", "DeletedAnnotation"]);
+}
+
+#[test]
 fn annotation_needs_a_live_recent_message_that_its_sender_may_read() {
     use ErrorCode::{Forbidden, InvalidRequest, LimitExceeded, NotFound};
-    let cluster = create_cluster();
+    let cluster = create_archiving_cluster();
     let (admin, member, id) = create_far_group(&cluster);
     let newcomer = TestUser::sign_up(&cluster, "chidi", LIMA);
     admin.send_text(id, "early").unwrap();
@@ -285,7 +303,7 @@ fn annotation_needs_a_live_recent_message_that_its_sender_may_read() {
 
 #[test]
 fn former_member_sees_no_later_annotation() {
-    let cluster = create_cluster();
+    let cluster = create_archiving_cluster();
     let (admin, member, id) = create_far_group(&cluster);
     admin.send_text(id, "before").unwrap();
     admin
@@ -298,7 +316,7 @@ fn former_member_sees_no_later_annotation() {
 
 #[test]
 fn blocks_suspensions_and_account_deletions_apply_to_annotations() {
-    let cluster = create_cluster();
+    let cluster = create_archiving_cluster();
     let (near, far, id) = create_far_pair(&cluster);
     near.send_text(id, "near").unwrap();
     far.send_text(id, "far").unwrap();
