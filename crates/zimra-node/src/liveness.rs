@@ -2,10 +2,11 @@
 //!
 //! The thread that answers their probes has no other work, so even a saturated machine soon gives it
 //! a core. It reports starvation only while a runner is late and runnable. One that is blocked, or
-//! that has its core and ends no turn, must be replaced by an election.
+//! that has its core and ends no turn, must be replaced by an election. So no probe is answered then,
+//! whatever the other runners of either satellite lack.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,26 +14,56 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use rustix::thread::gettid;
 use zimra_core::ProbeAnswer;
-use zimra_protocol::timing::{HEARTBEAT_INTERVAL, PROBE_INTERVAL};
+use zimra_protocol::timing::{ELECTION_TIMEOUT, HEARTBEAT_INTERVAL, PROBE_INTERVAL};
 use zimra_protocol::{MonotonicTime, SatelliteId};
 use zimra_transport::{ProbeReply, ProbeResponder, Prober, read_monotonic_clock};
 
 use crate::satellite::Satellite;
 
+/// The state of one runner, or the greatest of a satellite's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    OnTime,
+    Starved,
+    /// Its timer is overdue, although it is not waiting for a core.
+    Hung,
+}
+
 /// The progress of one runner's thread.
 pub(crate) struct TurnClock {
     thread_id: i32,
     turn_ended_at_us: AtomicU64,
+    next_turn_at_us: AtomicU64,
+    has_links: AtomicBool,
     /// The first time at which the thread was found late, and its CPU time then.
     first_late_sample: Mutex<(MonotonicTime, Duration)>,
 }
 
 impl TurnClock {
-    pub(crate) fn record_turn_end(&self, now: MonotonicTime) {
+    /// `timeout` is the first one of the thread's workers.
+    pub(crate) fn record_turn_end(
+        &self,
+        now: MonotonicTime,
+        timeout: Option<MonotonicTime>,
+        has_links: bool,
+    ) {
         self.turn_ended_at_us.store(now.0, Relaxed);
+        self.next_turn_at_us.store(timeout.unwrap_or(MonotonicTime::NEVER).max(now).0, Relaxed);
+        self.has_links.store(has_links, Relaxed);
+    }
+
+    fn get_progress(&self, now: MonotonicTime) -> Progress {
+        if self.is_starved(now) {
+            Progress::Starved
+        } else if now - MonotonicTime(self.next_turn_at_us.load(Relaxed)) >= HEARTBEAT_INTERVAL {
+            Progress::Hung
+        } else {
+            Progress::OnTime
+        }
     }
 
     /// Returns whether the thread is runnable and late for a heartbeat, and has lacked a core for most of that time.
+    /// A turn that would cause an election on an idle machine is no starvation.
     fn is_starved(&self, now: MonotonicTime) -> bool {
         let turn_ended_at = MonotonicTime(self.turn_ended_at_us.load(Relaxed));
         // The calling thread has a core, and its long sleep would look like a late turn.
@@ -44,7 +75,9 @@ impl TurnClock {
         if sample.0 <= turn_ended_at {
             *sample = (now, cpu_time);
         }
-        2 * (cpu_time - sample.1) <= (now - sample.0).max(HEARTBEAT_INTERVAL)
+        // Another thread may have stored a sample since `cpu_time` was read.
+        let used_time = cpu_time.saturating_sub(sample.1);
+        used_time < ELECTION_TIMEOUT && 2 * used_time <= (now - sample.0).max(HEARTBEAT_INTERVAL)
     }
 }
 
@@ -54,8 +87,6 @@ pub(crate) struct Liveness {
     log_thread_id: OnceLock<Option<i32>>,
     /// It is set when the satellite starts to listen.
     prober: OnceLock<Prober>,
-    /// Reading the state of the threads costs more than a probe, so starvation is assumed to last.
-    starved_until_us: AtomicU64,
 }
 
 impl Liveness {
@@ -64,6 +95,8 @@ impl Liveness {
         let clock = Arc::new(TurnClock {
             thread_id: gettid().as_raw_pid(),
             turn_ended_at_us: read_monotonic_clock().0.into(),
+            next_turn_at_us: MonotonicTime::NEVER.0.into(),
+            has_links: false.into(),
             first_late_sample: Mutex::default(),
         });
         let mut runners = lock_mutex(&self.runners);
@@ -72,17 +105,24 @@ impl Liveness {
         clock
     }
 
-    fn is_any_runner_starved(&self) -> bool {
-        let now = read_monotonic_clock();
-        if self.starved_until_us.load(Relaxed) <= now.0 {
-            let runners =
-                Vec::from_iter(lock_mutex(&self.runners).iter().filter_map(Weak::upgrade));
-            if !runners.iter().any(|runner| runner.is_starved(now)) {
-                return false;
-            }
-            self.starved_until_us.store((now + PROBE_INTERVAL).0, Relaxed);
-        }
-        true
+    fn list_runners(&self) -> Vec<Arc<TurnClock>> {
+        lock_mutex(&self.runners).iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn get_progress(&self, now: MonotonicTime) -> Progress {
+        let runners = self.list_runners();
+        runners.iter().map(|runner| runner.get_progress(now)).max().unwrap_or(Progress::OnTime)
+    }
+
+    /// Returns the `replies` that explain a silence: the peer is starved, or its frames may be unread.
+    fn select_answers(&self, replies: Vec<ProbeReply>, now: MonotonicTime) -> Vec<ProbeAnswer> {
+        let mut starved_runners = if replies.is_empty() { Vec::new() } else { self.list_runners() };
+        starved_runners.retain(|runner| runner.is_starved(now));
+        let is_input_late = starved_runners.iter().any(|runner| runner.has_links.load(Relaxed));
+        let is_local_starved = !starved_runners.is_empty();
+        (replies.into_iter().filter(|reply| reply.is_starved || is_input_late))
+            .map(|it| ProbeAnswer { from: it.from, started_at: it.started_at, is_local_starved })
+            .collect()
     }
 
     /// Returns whether the log thread needs a core. It does not while it waits for the disk.
@@ -122,12 +162,8 @@ impl PendingProbes {
             answers.push(ProbeAnswer { from, started_at, is_local_starved: true });
         }
         if let Some(prober) = liveness.prober.get().filter(|_| !self.probes.is_empty()) {
-            for ProbeReply { from, started_at, is_starved } in prober.take_replies(&mut self.probes)
-            {
-                let is_local_starved = liveness.is_any_runner_starved();
-                let answer = ProbeAnswer { from, started_at, is_local_starved };
-                answers.extend((is_starved || is_local_starved).then_some(answer));
-            }
+            let replies = prober.take_replies(&mut self.probes);
+            answers.extend(liveness.select_answers(replies, read_monotonic_clock()));
         }
         answers
     }
@@ -146,8 +182,20 @@ pub(crate) fn start_probes(satellite: &Arc<Satellite>) -> io::Result<()> {
 
 fn serve_probes(satellite: &Satellite, responder: ProbeResponder) -> Result<Infallible> {
     shorten_time_slice();
-    (responder.serve_probes(|| satellite.liveness.is_any_runner_starved()))
-        .context("cannot receive a liveness probe")
+    // Reading the state of the threads costs more than a probe, so starvation is assumed to last.
+    let mut starved_until = MonotonicTime(0);
+    let check_starvation = || {
+        let now = read_monotonic_clock();
+        if starved_until <= now {
+            match satellite.liveness.get_progress(now) {
+                Progress::OnTime => {}
+                Progress::Starved => starved_until = now + PROBE_INTERVAL,
+                Progress::Hung => return None,
+            }
+        }
+        Some(now < starved_until)
+    };
+    responder.serve_probes(check_starvation).context("cannot receive a liveness probe")
 }
 
 /// Makes Linux 6.12 and later run the calling thread ahead of those with the default slice, within
@@ -186,15 +234,14 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
     use std::sync::mpsc;
     use std::thread;
 
     use super::*;
 
     /// Runs `check` on the clock of a thread that repeats `work` without ending a turn.
-    fn watch_work(work: fn(), check: impl FnOnce(&TurnClock)) {
-        let (liveness, is_finished) = (Liveness::default(), AtomicBool::new(false));
+    fn watch_work(liveness: &Liveness, work: fn(), check: impl FnOnce(&TurnClock)) {
+        let is_finished = AtomicBool::new(false);
         let (sender, clocks) = mpsc::channel();
         thread::scope(|scope| {
             let worker = scope.spawn(|| {
@@ -213,7 +260,7 @@ mod tests {
 
     #[test]
     fn blocked_thread_is_not_starved() {
-        watch_work(thread::park, |clock| {
+        watch_work(&Liveness::default(), thread::park, |clock| {
             while read_runnable_cpu_time(clock.thread_id).is_some() {}
             assert!(!clock.is_starved(read_monotonic_clock() + HEARTBEAT_INTERVAL));
         });
@@ -221,15 +268,47 @@ mod tests {
 
     #[test]
     fn runnable_thread_is_starved_while_it_is_late_and_gets_little_cpu_time() {
-        watch_work(std::hint::spin_loop, |clock| {
+        watch_work(&Liveness::default(), std::hint::spin_loop, |clock| {
             let start = read_monotonic_clock();
-            clock.record_turn_end(start);
+            clock.record_turn_end(start, None, false);
             assert!(!clock.is_starved(start));
             assert!(clock.is_starved(start + HEARTBEAT_INTERVAL));
             let limit = clock.first_late_sample.lock().unwrap().1 + 2 * HEARTBEAT_INTERVAL;
             while read_runnable_cpu_time(clock.thread_id) < Some(limit) {}
             assert!(!clock.is_starved(start + 3 * HEARTBEAT_INTERVAL));
             assert!(clock.is_starved(start + 1000 * HEARTBEAT_INTERVAL));
+            while read_runnable_cpu_time(clock.thread_id) < Some(limit + ELECTION_TIMEOUT) {}
+            assert!(!clock.is_starved(start + 1000 * HEARTBEAT_INTERVAL));
+        });
+    }
+
+    #[test]
+    fn overdue_runner_that_is_blocked_is_hung_although_another_is_starved() {
+        let (liveness, start) = (&Liveness::default(), read_monotonic_clock());
+        let later = start + 1000 * HEARTBEAT_INTERVAL;
+        watch_work(liveness, thread::park, |blocked| {
+            while read_runnable_cpu_time(blocked.thread_id).is_some() {}
+            assert_eq!(liveness.get_progress(later), Progress::OnTime);
+            watch_work(liveness, std::hint::spin_loop, |_| {
+                assert_eq!(liveness.get_progress(later), Progress::Starved);
+                blocked.record_turn_end(start, Some(start + HEARTBEAT_INTERVAL), false);
+                assert_eq!(liveness.get_progress(later), Progress::Hung);
+            });
+        });
+    }
+
+    #[test]
+    fn starved_prober_excuses_a_peer_that_is_not_starved_only_while_its_links_are_late() {
+        let (liveness, start) = (&Liveness::default(), read_monotonic_clock());
+        watch_work(liveness, std::hint::spin_loop, |clock| {
+            for (is_starved, has_links, expected_count) in
+                [(false, false, 0), (false, true, 1), (true, false, 1)]
+            {
+                clock.record_turn_end(start, None, has_links);
+                let reply = ProbeReply { from: SatelliteId(1), started_at: start, is_starved };
+                let answers = liveness.select_answers(vec![reply], start + 1000 * PROBE_INTERVAL);
+                assert_eq!(answers.len(), expected_count, "{reply:?}, has_links = {has_links}");
+            }
         });
     }
 }

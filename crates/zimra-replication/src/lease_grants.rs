@@ -8,8 +8,8 @@
 //! leader's term under the same epoch. A healed link therefore cannot revive a lease: the replica
 //! may have voted in between, and must confirm the term again.
 //!
-//! A grant also outlasts `MIN_PROBE_COUNT` liveness probes, each sent in a turn of its own. So an
-//! engine whose turns are seconds apart cannot mistake a starved sender for a failed one.
+//! Within the longest failure timeout, a grant also outlasts `MIN_PROBE_COUNT` liveness probes, each
+//! sent in a turn of its own. So an engine with few turns does not mistake a starved sender for a failed one.
 //!
 //! Grants are kept per incarnation of the sender and end only by timeout. Incarnations are not
 //! ordered, so ending a grant upon seeing another incarnation would let a delayed frame of a dead
@@ -36,17 +36,24 @@ struct LeaseGrant {
     queue_delay: Duration,
     next_probe_at: MonotonicTime,
     unanswered_probe_count: u32,
+    /// The end of the longest failure timeout, after which no further probe is awaited.
+    probes_end_at: MonotonicTime,
 }
 
 impl LeaseGrant {
     fn get_end(&self) -> MonotonicTime {
-        let is_probed = self.unanswered_probe_count >= MIN_PROBE_COUNT;
-        if is_probed { self.expires_at + self.extension } else { MonotonicTime::NEVER }
+        let end = self.expires_at + self.extension;
+        if self.unanswered_probe_count >= MIN_PROBE_COUNT {
+            end
+        } else {
+            end.max(self.probes_end_at)
+        }
     }
 
     fn restart_probes(&mut self, config: &Config, now: MonotonicTime) {
         self.next_probe_at = now + config.get_watchdog_interval();
         self.unanswered_probe_count = 0;
+        self.probes_end_at = now + config.get_failure_timeout(Duration::MAX);
     }
 }
 
@@ -128,6 +135,7 @@ impl LeaseGrants {
     pub(crate) fn exclude_pause(&mut self, pause: Duration, excess: Duration) {
         for grant in self.by_sender.values_mut().filter(|grant| excess > grant.queue_delay) {
             grant.expires_at = grant.expires_at + pause;
+            grant.probes_end_at = grant.probes_end_at + pause;
         }
     }
 
@@ -140,5 +148,22 @@ impl LeaseGrants {
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) -> Vec<Sender> {
         let expired = self.by_sender.extract_if(|_, grant| grant.get_end() <= now);
         expired.map(|(sender, _)| sender).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Incarnation;
+
+    #[test]
+    fn grant_ends_with_the_longest_failure_timeout_however_few_probes_were_sent() {
+        let (config, mut grants) = (Config::default(), LeaseGrants::new(Epoch::default()));
+        let sender = Sender { satellite: SatelliteId(1), incarnation: Incarnation(0) };
+        let (start, timeout) = (MonotonicTime(0), config.get_failure_timeout(Duration::MAX));
+        grants.renew(&config, start, sender, config.election_timeout);
+        assert!(grants.remove_expired(start + timeout / 2).is_empty());
+        grants.take_due_probes(&config, start + timeout / 2, &mut Vec::new());
+        assert_eq!(grants.remove_expired(start + timeout).len(), 1);
     }
 }

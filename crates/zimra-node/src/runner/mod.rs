@@ -155,7 +155,9 @@ impl Runner {
                 utilization = self.reset_utilization();
             }
             let now = read_monotonic_clock();
-            turn_clock.record_turn_end(now);
+            let Components { links, workers, .. } = &self.components;
+            let timeout = workers.iter().filter_map(|it| it.core.poll_timeout()).min();
+            turn_clock.record_turn_end(now, timeout, links.is_some());
             if !utilization.is_sample_due(now) {
                 continue;
             }

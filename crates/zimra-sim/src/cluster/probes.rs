@@ -21,9 +21,7 @@ impl Cluster {
         let is_explained = if from == to {
             self.is_thread_runnable((from, ThreadKind::Log))
         } else {
-            self.is_connected(from, to)
-                && self.is_connected(to, from)
-                && (is_local_starved || self.is_starved(to))
+            self.is_connected(from, to) && self.is_connected(to, from) && self.is_starved(to)
         };
         let find_process = |id| {
             let satellite = self.satellites.get(&id)?;

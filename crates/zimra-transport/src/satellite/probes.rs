@@ -88,15 +88,23 @@ impl ProbeResponder {
         Ok(Self { network, socket })
     }
 
-    /// Answers each probe with the result of `is_starved`. It returns only if the socket fails.
-    pub fn serve_probes(self, mut is_starved: impl FnMut() -> bool) -> io::Result<Infallible> {
+    /// Answers each probe with the result of `check_starvation`, if there is one. It returns only if
+    /// the socket fails.
+    pub fn serve_probes(
+        self,
+        mut check_starvation: impl FnMut() -> Option<bool>,
+    ) -> io::Result<Infallible> {
         let (started_at, mut is_cut_off) = (read_monotonic_clock(), false);
         loop {
             let (probe, source) = self.socket.receive_datagram()?;
             let (now, links) = (read_monotonic_clock(), self.network.links.as_ref());
             is_cut_off = links.and_then(|it| it.try_check_cutoff(now)).unwrap_or(is_cut_off);
-            if probe.responder == self.network.satellite && probe.reply.is_none() && !is_cut_off {
-                let reply = Some((now - started_at, is_starved()));
+            if probe.responder == self.network.satellite
+                && probe.reply.is_none()
+                && !is_cut_off
+                && let Some(is_starved) = check_starvation()
+            {
+                let reply = Some((now - started_at, is_starved));
                 self.socket.send_datagram(source, Datagram { reply, ..probe });
             }
         }

@@ -16,7 +16,7 @@ fn start_responder() -> (TestCluster, Arc<Network>) {
         let mut cluster = TestCluster::new(|_| ());
         let network = cluster.start_links(SECOND).network;
         let responder = ProbeResponder::bind(network.clone()).ok()?;
-        thread::spawn(|| responder.serve_probes(|| true));
+        thread::spawn(|| responder.serve_probes(|| Some(true)));
         Some((cluster, network))
     };
     (0..100).find_map(try_start).expect("no UDP port is free")
