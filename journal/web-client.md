@@ -53,3 +53,12 @@ them, at the cost of a counter in the replicated inbox.
 `serde(flatten)` on a tagged enum becomes `allOf[oneOf, object]`, which is valid and which both generators failed on. Messages
 and conversations are now plain objects with an enum `kind` and optional fields, with the same JSON. With `int64` in the schema,
 Schemathesis objected that `before=2^63` is accepted. Refusing it would break an app for no gain, so its hook drops that format.
+
+## Loading views later
+
+The client reached 99 KB of its 100, and every new screen was part of the first load. Only the feed and the sign-in form now are.
+The size test applies the same limit to the static imports of each view, since a link can open any of them first.
+
+Loading a view only when it is opened has two faults. Without a service worker it would not open offline, and after an upgrade an old page would
+import a module of the new version. So all views load in the background: at once if they are cached, and otherwise after the first reply of the API.
+A page never repeats a failed import, so it reloads when such a view is opened and the terminal answers again.

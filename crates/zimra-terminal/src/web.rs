@@ -44,6 +44,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/shared-stream.js",
     "/sign-out.js",
     "/storage.js",
+    "/view-loader.js",
     "/views/attachments.js",
     "/views/bubble.js",
     "/views/chat.js",
@@ -173,6 +174,8 @@ fn serve_file(file_name: &str, content: &'static str) -> MethodRouter {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     #[test]
     fn only_lines_without_code_are_emptied() {
         let script = "// a\n/**\n * b\n */\n/** c */ (d);\n\t/** e */\nf(); // g\n";
@@ -195,10 +198,36 @@ mod tests {
         }
     }
 
+    /// Adds the script at `path` to `paths`, with all that it imports statically.
+    fn collect_imports(path: String, paths: &mut BTreeSet<String>) {
+        let file = super::FILES.iter().find(|(other, _)| *other == path);
+        let (_, script) = file.unwrap_or_else(|| panic!("{path} is not in FILES"));
+        if !paths.insert(path.clone()) {
+            return;
+        }
+        let directory = &path[..path.rfind('/').unwrap()];
+        for start in [" from \"", "import \""] {
+            let names = script.split(start).skip(1).filter_map(|it| it.split('"').next());
+            for name in names.filter(|it| it.ends_with(".js")) {
+                let directory = if name.starts_with("../") { "" } else { directory };
+                collect_imports(format!("{directory}{}", name.trim_start_matches('.')), paths);
+            }
+        }
+    }
+
+    /// A link may open any view first. The other views load after it is shown.
     #[test]
-    fn web_client_is_under_100_kb() {
-        let file_bytes: usize = super::SERVED_FILES.iter().map(|(_, content)| content.len()).sum();
-        let size_bytes = file_bytes + super::SERVICE_WORKER.len();
-        assert!(size_bytes < 100_000, "the web client is {size_bytes} bytes");
+    fn first_load_of_each_view_is_under_100_kb() {
+        for (script, _) in super::FILES.iter().filter(|(path, _)| path.ends_with(".js")) {
+            let mut paths = BTreeSet::new();
+            collect_imports("/main.js".into(), &mut paths);
+            collect_imports(script.to_string(), &mut paths);
+            let is_loaded = |path: &str| !path.ends_with(".js") || paths.contains(path);
+            let files = super::SERVED_FILES.iter().filter(|(path, _)| is_loaded(path));
+            let size_bytes = files.map(|(_, content)| content.len()).sum::<usize>()
+                + super::SERVICE_WORKER.len();
+            println!("{script}: {size_bytes} bytes");
+            assert!(size_bytes < 100_000, "the first load with {script} is {size_bytes} bytes");
+        }
     }
 }

@@ -14,28 +14,9 @@ import {reportDeliveries} from "./positions.js";
 import {keepScrollPosition} from "./scroll.js";
 import {credentials, replaceCredentials, sessionSignal} from "./session.js";
 import {handleRevocation, sendRevocations} from "./sign-out.js";
-import {renderChat} from "./views/chat.js";
-import {renderChats} from "./views/chats.js";
-import {renderFeed} from "./views/feed.js";
-import {renderMembers, renderNewChat} from "./views/group.js";
-import {renderPeople} from "./views/people.js";
-import {renderProfile} from "./views/profile.js";
-import {renderSettings} from "./views/settings.js";
+import {findView, loadView, preloadViews} from "./view-loader.js";
+import {renderList} from "./views/components.js";
 import {renderSignIn} from "./views/sign-in.js";
-import {renderThread} from "./views/thread.js";
-
-/** @type {Map<string, View>} */
-const VIEWS = new Map([
-	["feed", renderFeed],
-	["post", renderThread],
-	["chats", renderChats],
-	["chat", renderChat],
-	["new-chat", renderNewChat],
-	["members", renderMembers],
-	["people", renderPeople],
-	["profile", renderProfile],
-	["settings", renderSettings],
-]);
 
 let screenController = new AbortController();
 
@@ -44,9 +25,10 @@ function showScreen() {
 	screenController = new AbortController();
 	// The pattern keeps a crafted link from steering an API call to another path.
 	const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
-	const renderView = VIEWS.get(name) ?? renderFeed;
-	getElement("screen").replaceChildren(...renderView(screenController.signal, id));
-	keepScrollPosition(getScreenUrl(), screenController.signal);
+	const [{signal}, renderView] = [screenController, findView(name)];
+	getElement("screen").replaceChildren(...(renderView?.(signal, id) ?? [renderList("")]));
+	if (renderView) keepScrollPosition(getScreenUrl(), signal);
+	else loadView(name, signal).then(showScreen);
 	const navigation = getElement("navigation");
 	navigation.hidden = name === "chat";
 	for (const link of navigation.querySelectorAll("a")) {
@@ -110,7 +92,6 @@ addEventListener("unhandledrejection", event => {
 	if (isFull || reason.name === "AbortError" || reason instanceof ApiError) event.preventDefault();
 });
 
-registerServiceWorker();
 sendRevocations();
 if (credentials) {
 	sessionSignal.addEventListener("abort", showSignIn);
@@ -124,6 +105,8 @@ if (credentials) {
 	loadOlderConversations();
 	refreshAccountId(credentials);
 	resumeOutbox();
+	preloadViews().then(registerServiceWorker);
 } else {
 	showSignIn();
+	registerServiceWorker();
 }

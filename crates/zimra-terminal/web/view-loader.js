@@ -1,0 +1,63 @@
+// Loads the screens' modules. Only the feed is part of the first load.
+
+import {connectivityChanged, loadResource, waitForRetry} from "./api.js";
+import {renderFeed} from "./views/feed.js";
+
+const RELOAD_DELAY_MS = 2000;
+
+/** @type {Map<string, () => Promise<View>>} By the name in the URL's fragment. */
+const IMPORTS = new Map([
+	["post", async () => (await import("./views/thread.js")).renderThread],
+	["chats", async () => (await import("./views/chats.js")).renderChats],
+	["chat", async () => (await import("./views/chat.js")).renderChat],
+	["new-chat", async () => (await import("./views/group.js")).renderNewChat],
+	["members", async () => (await import("./views/group.js")).renderMembers],
+	["people", async () => (await import("./views/people.js")).renderPeople],
+	["profile", async () => (await import("./views/profile.js")).renderProfile],
+	["settings", async () => (await import("./views/settings.js")).renderSettings],
+]);
+
+/** @type {Map<string, View | undefined>} */
+const loadedViews = new Map();
+
+/** @param {string} name An unknown one selects the feed. One that is not loaded has no view. */
+export function findView(name) {
+	return IMPORTS.has(name) ? loadedViews.get(name) : renderFeed;
+}
+
+/**
+ * Resolves once `findView` has the view `name`, unless `signal` has aborted.
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+export async function loadView(name, signal) {
+	try {
+		await importView(name);
+	} catch (error) {
+		if (!(error instanceof TypeError)) throw error;
+		// A page never repeats a failed import. A reload keeps the outbox and the drafts.
+		await waitForRetry(RELOAD_DELAY_MS);
+		await loadResource("/capabilities", signal);
+		location.reload();
+		return new Promise(() => {});
+	}
+	signal.throwIfAborted();
+}
+
+/**
+ * Loads all views, so that they open offline, and are of the page's version after an upgrade.
+ * Unless they are cached, they wait for the first screen's data.
+ */
+export async function preloadViews() {
+	if (!navigator.serviceWorker?.controller) {
+		await new Promise(resolve =>
+			connectivityChanged.addListener(state => state === "offline" || resolve(state)),
+		);
+	}
+	await Promise.allSettled([...IMPORTS.keys()].map(importView));
+}
+
+/** @param {string} name */
+async function importView(name) {
+	loadedViews.set(name, await IMPORTS.get(name)?.());
+}
