@@ -21,6 +21,7 @@
 //! at any time.
 
 mod admin;
+mod arenas;
 mod clock;
 mod event_loop;
 mod faults;
@@ -51,6 +52,7 @@ use zimra_config::DataDirectory;
 use zimra_protocol::{MemoryPart, SatelliteId};
 use zimra_transport::{Listener, Service};
 
+pub use crate::arenas::enable_thread_cache;
 pub use crate::memory::TaggingAllocator;
 use crate::satellite::Satellite;
 use crate::threads::Threads;

@@ -191,6 +191,7 @@ impl Satellite {
         for (index, records) in replays {
             let satellite = self.clone();
             self.threads.spawn_finite_thread(&format!("worker-{index}"), move || {
+                crate::enable_thread_cache();
                 let components = satellite.create_worker(index, records);
                 Runner::new(satellite).context(NO_EVENT_LOOP)?.run_components(components)
             });

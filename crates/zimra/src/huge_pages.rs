@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
-use tikv_jemalloc_ctl::{Access, AsName, epoch, opt};
+use tikv_jemalloc_ctl::{Access, AsName, epoch};
 
 const MIB: usize = 1 << 20;
 /// An arena is large from this many bytes in use, until it has half as many.
@@ -44,14 +44,15 @@ pub(crate) fn start_thread() -> Result<()> {
 }
 
 fn maintain_arenas() -> Result<Infallible> {
-    let arena_count = opt::narenas::read()?;
-    let mut arenas = Vec::from_iter((0..arena_count).map(|index| Arena {
-        index,
-        is_large: false,
-        excess_start: None,
-    }));
+    let mut arenas = Vec::new();
     loop {
         epoch::advance()?;
+        let new_indexes = arenas.len() as u32..tikv_jemalloc_ctl::arenas::narenas::read()?;
+        arenas.extend(new_indexes.map(|index| Arena {
+            index,
+            is_large: false,
+            excess_start: None,
+        }));
         let had_large_arena = arenas.iter().any(|arena| arena.is_large);
         let used_bytes = arenas.iter_mut().map(Arena::maintain).sum::<Result<usize>>()?;
         let has_large_arena = arenas.iter().any(|arena| arena.is_large);

@@ -90,5 +90,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 fn run_async<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Runtime::new()?.block_on(command)
+    zimra_node::enable_thread_cache();
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.enable_all().on_thread_start(zimra_node::enable_thread_cache).build()?.block_on(command)
 }

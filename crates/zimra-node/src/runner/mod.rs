@@ -25,6 +25,7 @@ use zimra_transport::read_monotonic_clock;
 
 pub(crate) use self::thread_loads::{Owner, ThreadLoads};
 use self::utilization::{Load, Sample, Utilization};
+use crate::arenas;
 use crate::event_loop::{EventLoop, WaitCounts};
 use crate::links::Links;
 use crate::pacer::Pacer;
@@ -129,6 +130,7 @@ impl Runner {
 
     /// Runs `components` on the calling thread. Returns when it has passed them all on.
     pub(crate) fn run_components(mut self, components: Components) -> Result<()> {
+        arenas::enable_thread_cache();
         let satellite = self.satellite.clone();
         satellite.runner_metrics.thread_count.fetch_add(1, Relaxed);
         satellite.runner_metrics.started_thread_count.fetch_add(1, Relaxed);
@@ -232,7 +234,10 @@ impl Runner {
         };
         // Otherwise the links could merge into a thread that is merging into theirs.
         self.components.record_load(&self.satellite.thread_loads, 1.0);
-        self.satellite.threads.spawn_finite_thread(&name, || runner.run_components(moved));
+        self.satellite.threads.spawn_finite_thread(&name, || {
+            arenas::select_added_arena();
+            runner.run_components(moved)
+        });
     }
 
     /// Publishes the thread's `load`, and passes its components to threads that have room for them.
