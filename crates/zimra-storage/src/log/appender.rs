@@ -41,9 +41,8 @@ impl Appender {
         if !uses_page_cache {
             enable_direct_io(&file);
         }
-        let buffer = vec![0; MAX_WRITE_BYTES + BLOCK_BYTES].into();
         Ok(Self {
-            file: BlockFile { file, buffer, length: 0 },
+            file: BlockFile { file, length: 0 },
             tail_offset: 0,
             tail: Vec::new(),
             is_tail_copied: false,
@@ -109,9 +108,10 @@ impl Appender {
             wait_for_space(&mut should_wait, || self.file.write_blocks(self.tail_offset, &parts))?;
             let byte_count = self.tail.len() + prefix.len();
             let whole_bytes = byte_count - byte_count % BLOCK_BYTES;
-            self.start_tail(self.tail_offset + whole_bytes as u64);
-            self.tail
-                .extend_from_slice(&align_buffer(&mut self.file.buffer)[whole_bytes..byte_count]);
+            let written_tail_bytes = whole_bytes.min(self.tail.len());
+            self.tail.drain(..written_tail_bytes);
+            self.tail.extend_from_slice(&prefix[whole_bytes - written_tail_bytes..]);
+            self.tail_offset += whole_bytes as u64;
         }
         self.is_tail_copied = false;
         Ok(())
@@ -124,8 +124,6 @@ impl Appender {
 
 struct BlockFile {
     file: File,
-    /// Starts with the last write, at the address of [`align_buffer`].
-    buffer: Box<[u8]>,
     length: u64,
 }
 
@@ -133,24 +131,19 @@ impl BlockFile {
     /// Writes `parts` at `offset`, padded with zeros to at least one whole block. A failed call may
     /// be repeated.
     fn write_blocks(&mut self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        let (blocks, mut byte_count) = (align_buffer(&mut self.buffer), 0);
-        for part in parts {
-            blocks[byte_count..][..part.len()].copy_from_slice(part);
-            byte_count += part.len();
-        }
+        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
         let mut write_bytes = byte_count.max(1).next_multiple_of(BLOCK_BYTES);
         if offset + write_bytes as u64 > self.length && byte_count <= SMALL_WRITE_BYTES {
             write_bytes += ZERO_FILL_BYTES;
         }
-        blocks[byte_count..write_bytes].fill(0);
-        self.file.write_all_at(&blocks[..write_bytes], offset)?;
+        // Direct I/O needs an aligned address. A retained buffer would have the size of the largest write.
+        let mut buffer = Vec::<u8>::with_capacity(write_bytes + BLOCK_BYTES);
+        let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
+        buffer.resize(start, 0);
+        parts.iter().for_each(|part| buffer.extend_from_slice(part));
+        buffer.resize(start + write_bytes, 0);
+        self.file.write_all_at(&buffer[start..], offset)?;
         self.length = self.length.max(offset + write_bytes as u64);
         Ok(())
     }
-}
-
-/// Returns `MAX_WRITE_BYTES` of `buffer`, at an address that is aligned for direct I/O.
-fn align_buffer(buffer: &mut [u8]) -> &mut [u8] {
-    let alignment = buffer.as_ptr().align_offset(BLOCK_BYTES);
-    &mut buffer[alignment..][..MAX_WRITE_BYTES]
 }

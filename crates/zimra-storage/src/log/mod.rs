@@ -30,7 +30,9 @@ use crate::error::IoContext;
 use crate::verification::{BLOCK_BYTES, read_range_from_disk};
 
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const RETAINED_BUFFER_BYTES: usize = 256 * 1024;
+/// Within these bounds, the buffer of batches keeps the capacity that the last one needed.
+const MIN_BUFFER_BYTES: usize = 8 * 1024;
+const MAX_BUFFER_BYTES: usize = 256 * 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Segment {
@@ -190,8 +192,9 @@ impl SegmentLog {
             }
             Err(_) => self.seal_current(),
         }
+        let capacity = self.encoded_batch.len().next_power_of_two();
         self.encoded_batch.clear();
-        self.encoded_batch.shrink_to(RETAINED_BUFFER_BYTES);
+        self.encoded_batch.shrink_to(capacity.clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
         result.map(drop)
     }
 
