@@ -240,6 +240,8 @@ impl PostCache {
     }
 
     fn open_segment(&mut self) {
+        // A light worker fills a small part of a segment before the next tick.
+        let expected_bytes = self.open_bytes.len();
         if let Some(previous) = self.segments.back_mut() {
             let bytes = mem::take(&mut self.open_bytes).into_boxed_slice();
             Arc::make_mut(&mut self.sealed).push_back(bytes.into());
@@ -251,7 +253,7 @@ impl PostCache {
             self.evict_segment();
         }
         self.budget.set_usage(self.segments.len() + 1);
-        self.open_bytes = Vec::with_capacity(SEGMENT_BYTES);
+        self.open_bytes = Vec::with_capacity(expected_bytes.next_power_of_two());
         self.segments.push_back(Segment { keys: Vec::new(), creation_tick: self.tick });
     }
 
