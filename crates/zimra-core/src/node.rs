@@ -254,6 +254,14 @@ impl NodeCore {
         self.timeout = self.compute_timeout(now.monotonic);
     }
 
+    /// Frees what earlier turns needed. It changes the result of no later one.
+    pub fn release_memory(&mut self) {
+        self.inputs.shrink_to_fit();
+        self.groups.engine.borrow_mut().release_memory();
+        self.sender.calls.borrow_mut().release_memory(self.worker.get_time());
+        self.worker.outgoing.borrow_mut().client_frames.shrink_to_fit();
+    }
+
     /// Returns when [`Self::advance`] must next be called without input. A later call shows the
     /// core that its machine is short of CPU time.
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {

@@ -43,6 +43,13 @@ impl Links {
         }
     }
 
+    pub(crate) fn release_memory(&mut self) {
+        self.mailbox.release_memory();
+        self.endpoint.release_memory();
+        self.messages.shrink_to_fit();
+        self.frames_by_worker.iter_mut().for_each(Vec::shrink_to_fit);
+    }
+
     /// Passes the received frames to their workers.
     pub(crate) fn forward_input(&mut self) {
         for event in self.endpoint.drain_events() {

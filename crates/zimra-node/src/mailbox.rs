@@ -88,6 +88,10 @@ impl<M> Mailbox<M> {
         true
     }
 
+    pub(crate) fn release_memory(&self) {
+        self.lock_state().messages.shrink_to_fit();
+    }
+
     pub(crate) fn count_dropped_messages(&self) -> u64 {
         self.lock_state().dropped_count
     }

@@ -136,6 +136,13 @@ impl Worker {
         self.has_input |= self.core.join_round(now.monotonic, round);
     }
 
+    pub(crate) fn release_memory(&mut self) {
+        self.mailbox.release_memory();
+        self.core.release_memory();
+        self.messages.shrink_to_fit();
+        self.terminals.release_memory();
+    }
+
     pub(crate) fn has_input(&self) -> bool {
         self.has_input
     }

@@ -38,6 +38,8 @@ use crate::worker::{self, TurnOutput, Worker};
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
 /// How often a core can advance in one turn: for its input, a local call, and a local reply.
 const MAX_PASS_COUNT: usize = 3;
+/// For how long a buffer keeps the capacity of its largest burst. No thread wakes up for this.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Terminals run on the thread of their worker, or on one that has only terminals.
 #[derive(Default)]
@@ -140,6 +142,7 @@ impl Runner {
         let mut utilization = self.reset_utilization();
         let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
         let turn_clock = satellite.liveness.watch_thread();
+        let mut next_release_at = read_monotonic_clock();
         loop {
             if let Some(pressure) = self.poll_meter(&mut meter) {
                 stolen_share = pressure.stolen_share;
@@ -160,6 +163,10 @@ impl Runner {
             let Components { links, workers, .. } = &self.components;
             let timeout = workers.iter().filter_map(|it| it.core.poll_timeout()).min();
             turn_clock.record_turn_end(now, timeout, links.is_some());
+            if now >= next_release_at {
+                next_release_at = now + MEMORY_RELEASE_INTERVAL;
+                self.release_memory();
+            }
             if !utilization.is_sample_due(now) {
                 continue;
             }
@@ -188,6 +195,15 @@ impl Runner {
             pressure.into_iter().for_each(|pressure| worker.core.set_pressure(pressure));
         }
         pressure
+    }
+
+    /// Frees the spare capacity of the buffers that turns reuse.
+    fn release_memory(&mut self) {
+        let Components { links, workers, terminals } = &mut self.components;
+        links.iter_mut().for_each(Links::release_memory);
+        workers.iter_mut().for_each(Worker::release_memory);
+        terminals.iter_mut().for_each(Terminals::release_memory);
+        self.output = TurnOutput::default();
     }
 
     /// Starts a new interval. Until it has ended, nothing merges into this thread.

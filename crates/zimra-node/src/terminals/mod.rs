@@ -80,6 +80,10 @@ impl Terminals {
         }
     }
 
+    pub(crate) fn release_memory(&mut self) {
+        self.endpoint.release_memory();
+    }
+
     pub(crate) fn refuse_overdue(&mut self) {
         self.inbox.refuse_overdue(read_monotonic_clock(), |id, mut frame| {
             self.endpoint.send_to_terminal(id, &mut frame)
@@ -183,6 +187,10 @@ impl TerminalShards {
         self.socket_count += 1;
         self.shards[index].mailbox.offer_messages([Message::Socket(socket)]);
         terminals
+    }
+
+    pub(crate) fn release_memory(&mut self) {
+        self.events.shrink_to_fit();
     }
 
     /// Passes what the shards have received to `handle_input`.

@@ -368,6 +368,12 @@ impl<M: StateMachine> Engine<M> {
         self.context.disk.pop_batch()
     }
 
+    /// Frees the spare capacity of the engine's queues.
+    pub fn release_memory(&mut self) {
+        self.context.events.shrink_to_fit();
+        self.dirty_groups.shrink_to_fit();
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event<M>> {
         self.context.events.pop_front()

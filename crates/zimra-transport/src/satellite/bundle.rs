@@ -36,6 +36,10 @@ impl Bundles {
         self.parts.is_empty()
     }
 
+    pub(super) fn release_memory(&mut self) {
+        self.parts.shrink_to_fit();
+    }
+
     /// Passes all parts to `send_frame`, most urgent first. A frame of several parts is one fragment.
     pub(super) fn drain_frames(&mut self, mut send_frame: impl FnMut(PeerFrame)) {
         self.parts.sort_by_key(|(to, priority, _)| (*priority, to.satellite));

@@ -77,6 +77,10 @@ impl SendQueues {
         Ok(())
     }
 
+    pub(super) fn release_memory(&mut self) {
+        self.0.iter_mut().for_each(|queue| queue.frames.shrink_to_fit());
+    }
+
     /// Makes partly sent frames start again, for another connection.
     pub(super) fn rewind_frames(&mut self) {
         self.0.iter_mut().for_each(|queue| queue.sent_bytes = 0);

@@ -362,6 +362,11 @@ impl<T> Calls<T> {
         self.results.drain(..)
     }
 
+    pub(crate) fn release_memory(&mut self, now: Now) {
+        self.router.remove_expired_entries(now.wall);
+        self.results.shrink_to_fit();
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.timers.first().map(|(time, _)| *time)
     }

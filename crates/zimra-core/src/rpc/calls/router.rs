@@ -20,6 +20,8 @@ use crate::rpc::wire::{Holder, Target};
 
 /// The cache is emptied at this size.
 const MAX_ENTRY_COUNT: usize = 128 * 1024;
+/// It outlasts the calls that were sent during the entry's tenure.
+const EXPIRED_ENTRY_RETENTION: Duration = Duration::from_secs(10);
 /// How long before a target's handoff the connection to its next owner is opened.
 const CONNECTION_LEAD: Duration = Duration::from_secs(3);
 /// A satellite that has sent no frame for this long may have failed and been replaced.
@@ -143,6 +145,13 @@ impl Router {
         let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
         let scheduled = entry.candidates[index % entry.candidates.len()];
         responsive.filter(|_| guess_count == 0).unwrap_or(scheduled)
+    }
+
+    /// Removes entries that the next guess would replace. A search outlives its entry's tenure.
+    pub(crate) fn remove_expired_entries(&mut self, time: Timestamp) {
+        let oldest_end = time - EXPIRED_ENTRY_RETENTION;
+        self.entries.retain(|_, entry| entry.validity.end > oldest_end || entry.search.is_some());
+        self.entries.shrink_to_fit();
     }
 
     /// Returns the voters of `shard` that the last search found, or else its first candidates.

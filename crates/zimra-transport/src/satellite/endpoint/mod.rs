@@ -147,6 +147,14 @@ impl Endpoint {
         self.events.drain(..)
     }
 
+    /// Frees the spare capacity of the buffers that turns reuse.
+    pub fn release_memory(&mut self) {
+        self.received.shrink_to_fit();
+        self.events.shrink_to_fit();
+        self.new_frames.release_memory();
+        self.peers.values_mut().for_each(|peer| peer.queues.release_memory());
+    }
+
     /// Returns the endpoint's metrics by name. Byte counts include TLS.
     pub fn list_metrics(&self) -> Vec<(&'static str, u64)> {
         let metrics = &self.metrics;
