@@ -9,6 +9,7 @@
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use lsm_tree::{AbstractTree, AnyTree, Guard};
 use rustc_hash::FxHashMap;
@@ -23,8 +24,11 @@ use crate::directory::create_directory;
 use crate::log::{SegmentLog, find_damaged_segment};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
-/// Compactions write less with a larger memtable, but every satellite keeps one in memory.
-pub(super) const MEMTABLE_BYTES: u64 = 1536 * 1024;
+/// A read visits fewer tables with a larger memtable, but every satellite keeps one in memory. So it
+/// grows beyond `MIN_MEMTABLE_BYTES` only for `MEMTABLE_GROWTH_DURATION` after the last flush.
+const MEMTABLE_BYTES: u64 = 1536 * 1024;
+pub(super) const MIN_MEMTABLE_BYTES: u64 = MEMTABLE_BYTES / 4;
+const MEMTABLE_GROWTH_DURATION: Duration = Duration::from_secs(20);
 /// While the maintenance thread is busy with a long compaction, a write flushes at this size.
 const MAX_MEMTABLE_BYTES: u64 = 32 * 1024 * 1024;
 /// Writes are refused while this many flushes wait for a compaction. `lsm_tree` allows 255.
@@ -55,6 +59,7 @@ pub(super) struct Database {
     /// Has the keys that `tree` lacks. Reads visit it first, because keys move from it to `tree`.
     pub(super) old_tree: Option<OldTree>,
     journal: Mutex<Journal>,
+    memtable_created_at: Mutex<Instant>,
     /// It ends with this opening, because the next one may find an earlier state.
     cached_values: Mutex<ValueCache>,
 }
@@ -79,7 +84,8 @@ impl Database {
             return Err(Failure::Damage(format!("the journal lacks batch {}", last_number + 1)));
         }
         let journal = Mutex::new(Journal { log, last_number });
-        Ok(Self { tree, old_tree, journal, cached_values: Mutex::default() })
+        let memtable_created_at = Mutex::new(Instant::now());
+        Ok(Self { tree, old_tree, journal, memtable_created_at, cached_values: Mutex::default() })
     }
 
     /// Returns the old tree, if there is one, and then the current one.
@@ -198,7 +204,13 @@ impl Database {
     }
 
     pub(super) fn needs_flush(&self) -> bool {
-        self.tree.active_memtable().size() > MEMTABLE_BYTES
+        let is_young = self.lock_creation_time().elapsed() < MEMTABLE_GROWTH_DURATION;
+        let limit_bytes = if is_young { MEMTABLE_BYTES } else { MIN_MEMTABLE_BYTES };
+        self.tree.active_memtable().size() > limit_bytes
+    }
+
+    fn lock_creation_time(&self) -> MutexGuard<'_, Instant> {
+        self.memtable_created_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Moves all batches from the journal to a table.
@@ -207,6 +219,7 @@ impl Database {
         let end_segment = {
             let mut journal = self.lock_journal();
             self.tree.rotate_memtable();
+            *self.lock_creation_time() = Instant::now();
             journal.log.seal_current();
             journal.log.get_current().number
         };
@@ -273,6 +286,53 @@ fn insert_batch(tree: &AnyTree, batch: &JournalBatch, has_old_tree: bool) {
             tree.insert(NUMBER_KEY, [], batch.number);
         } else {
             tree.insert(key.as_slice(), value.as_slice(), batch.number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archive::tables::{MAX_FLUSHED_BYTES, MAX_FLUSHED_TABLE_COUNT, compact_next_level};
+
+    /// Writes at least `size_bytes` of new keys, which are spread over the whole key space.
+    fn write_entries(database: &Database, size_bytes: u64) {
+        let create_entry = |_| (rand::random::<[u8; 16]>().to_vec(), vec![1; 1024]);
+        assert!(
+            database.write_batch((0..size_bytes / 1024).map(create_entry).collect(), false).is_ok()
+        );
+    }
+
+    #[test]
+    fn memtable_that_fills_slowly_is_flushed_at_a_smaller_size() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::open(directory.path()).ok().unwrap();
+        *database.lock_creation_time() -= MEMTABLE_GROWTH_DURATION;
+        write_entries(&database, MIN_MEMTABLE_BYTES / 2);
+        assert!(!database.needs_flush());
+        write_entries(&database, MIN_MEMTABLE_BYTES / 2);
+        assert!(database.needs_flush());
+        assert!(database.flush_memtable().is_ok());
+        write_entries(&database, MIN_MEMTABLE_BYTES);
+        assert!(!database.needs_flush());
+        write_entries(&database, MEMTABLE_BYTES - MIN_MEMTABLE_BYTES);
+        assert!(database.needs_flush());
+    }
+
+    #[test]
+    fn smaller_flushes_cause_no_more_compactions() {
+        for flush_bytes in [MIN_MEMTABLE_BYTES, MEMTABLE_BYTES] {
+            let directory = tempfile::tempdir().unwrap();
+            let database = Database::open(directory.path()).ok().unwrap();
+            let flush_and_compact = || {
+                write_entries(&database, flush_bytes);
+                assert!(database.flush_memtable().is_ok());
+                compact_next_level(&database.tree).ok().unwrap()
+            };
+            assert!(flush_and_compact(), "the first table moves to the last level");
+            let flush_count = (1..=MAX_FLUSHED_TABLE_COUNT).find(|_| flush_and_compact()).unwrap();
+            let flushed_bytes = flush_count as u64 * flush_bytes;
+            assert!(flushed_bytes.abs_diff(MAX_FLUSHED_BYTES) < flush_bytes, "{flush_count}");
         }
     }
 }

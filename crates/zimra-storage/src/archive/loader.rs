@@ -1,6 +1,6 @@
 //! [`ArchiveLoader`]: writes the archive store of a satellite that has never run.
 //!
-//! It writes each entry once, but leaves the shape that ordinary writes leave: compacted tables,
+//! It writes each entry once, but leaves the shape that slow writes leave: compacted tables,
 //! flushed tables that await a compaction, and a journal with the memtable's entries. The first
 //! flush and compaction are therefore due as early as in a store that has grown to that size.
 
@@ -9,14 +9,12 @@ use std::path::{Path, PathBuf};
 use lsm_tree::AnyTree;
 use zimra_protocol::StoreError;
 
-use super::database::{Database, MEMTABLE_BYTES, TREE_DIRECTORY};
+use super::database::{Database, MIN_MEMTABLE_BYTES, TREE_DIRECTORY};
 use super::error::Failure;
-use super::tables::{self, TABLE_BYTES};
+use super::tables::{self, MAX_FLUSHED_TABLE_COUNT, TABLE_BYTES};
 
 /// What a memtable counts for an entry beside its key and value.
 const ENTRY_OVERHEAD_BYTES: u64 = size_of::<lsm_tree::InternalValue>() as u64;
-/// The number of flushed tables that starts a compaction.
-const COMPACTED_FLUSH_COUNT: u64 = 4;
 
 type Entry<'a> = (&'a [u8], &'a [u8]);
 
@@ -47,14 +45,14 @@ impl ArchiveLoader {
 
     fn write_last_entries(&mut self, entries: &mut [Entry<'_>]) -> Result<(), Failure> {
         // The first flush moves to the last level at once.
-        let flush_count = entries.iter().map(measure_entry).sum::<u64>() / MEMTABLE_BYTES;
-        let uncompacted_count = flush_count.saturating_sub(1) % COMPACTED_FLUSH_COUNT;
-        let compacted_bytes = (flush_count - uncompacted_count) * MEMTABLE_BYTES;
+        let flush_count = entries.iter().map(measure_entry).sum::<u64>() / MIN_MEMTABLE_BYTES;
+        let uncompacted_count = flush_count.saturating_sub(1) % MAX_FLUSHED_TABLE_COUNT as u64;
+        let compacted_bytes = (flush_count - uncompacted_count) * MIN_MEMTABLE_BYTES;
         let (compacted, mut remainder) = split_entries(entries, compacted_bytes);
         self.write_compacted_tables(compacted)?;
         for _ in 0..uncompacted_count {
             let flushed;
-            (flushed, remainder) = split_entries(remainder, MEMTABLE_BYTES);
+            (flushed, remainder) = split_entries(remainder, MIN_MEMTABLE_BYTES);
             flushed.sort();
             self.write_table(flushed)?;
         }

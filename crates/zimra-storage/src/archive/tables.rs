@@ -20,8 +20,12 @@ use crate::verification::read_from_disk;
 pub(super) const LATEST: SeqNo = SeqNo::MAX;
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
 const BLOCK_CACHE_BYTES: u64 = 256 * 1024;
-/// Every fourth flush rewrites the first level, which holds four tables.
+/// A compaction of the flushed tables rewrites the first level, which holds four tables.
 pub(super) const TABLE_BYTES: u64 = 8 * 1024 * 1024;
+/// `lsm_tree` starts that at this many flushed tables. Small ones wait for one of the other two bounds.
+const MIN_FLUSHED_TABLE_COUNT: usize = 4;
+pub(super) const MAX_FLUSHED_TABLE_COUNT: usize = 16;
+pub(super) const MAX_FLUSHED_BYTES: u64 = 5 * 1024 * 1024;
 const MAX_OPEN_FILES: usize = 64;
 const TABLES_DIRECTORY: &str = "tables";
 const POINTER_FILE: &str = "current";
@@ -130,9 +134,18 @@ pub(super) fn verify_next_table(
 
 /// Runs one compaction if one is due, and returns whether it did.
 pub(super) fn compact_next_level(tree: &AnyTree) -> Result<bool, Failure> {
-    let version = tree.current_version().id();
+    let version = tree.current_version();
+    let flushed = version.l0();
+    if (MIN_FLUSHED_TABLE_COUNT..MAX_FLUSHED_TABLE_COUNT).contains(&flushed.table_count())
+        && flushed.size() < MAX_FLUSHED_BYTES
+    {
+        return Ok(false);
+    }
+    // A version keeps its tables from being deleted.
+    let version_id = version.id();
+    drop(version);
     tree.compact(Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES)), LATEST)?;
-    Ok(tree.current_version().id() != version)
+    Ok(tree.current_version().id() != version_id)
 }
 
 /// Rewrites all tables without their overwritten values. That needs their size in free space.
