@@ -9,9 +9,9 @@ export const PHONE = { viewport: { width: 390, height: 760 }, deviceScaleFactor:
 /** Playwright can miss the requests of a page that reloads while its service worker starts. */
 export const NO_SERVICE_WORKER = { serviceWorkers: "block" };
 
-export async function startFixture(suite, contextOptions) {
+export async function startFixture(suite, contextOptions, clusterArguments) {
   const browser = await startBrowser(suite);
-  const cluster = await startCluster(suite);
+  const cluster = await startCluster(suite, clusterArguments);
   const violations = [];
   let accountCount = 0;
   /** Each test has its own accounts, with the display names `Amara1`, `Rafi2` and so on. */

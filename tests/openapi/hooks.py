@@ -17,6 +17,9 @@ UNSTATED_RULES = [
     "^(display_name|title) must have a visible character$",
     "^(display_name|title) must have no line break, control character or direction override",
     "^emoji must (be an emoji|have a visible character|have no line break)",
+    # A push subscription comes from a push service.
+    "^keys.(p256dh|auth) must be",
+    "^this cluster sends no pushes",
     # Fields depend on each other.
     "cannot be combined with",
     "is required with",

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zimra_protocol::api::{
     AccountSummary, Conversation, Credentials, FeedPage, Media, Message, Page, Post, Profile,
-    Receipt, Response, SessionInfo, Settings, SyncPage, Upload,
+    PushStatus, Receipt, Response, SessionInfo, Settings, SyncPage, Upload,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
@@ -62,6 +62,7 @@ implement_from_response! {
     Conversation: Response::Conversation(conversation) => *conversation,
     SyncPage<Conversation>: Response::Conversations(page) => page,
     Acknowledged<Message>: Response::Message(value, receipt) => Self { value, receipt },
+    PushStatus: Response::Push(status) => status,
     Upload: Response::Upload(upload) => upload,
     (Media, Bytes): Response::MediaPart(media, bytes) => (media, bytes.0),
     MessagePage: Response::Messages { items, has_more } => Self { items, has_more },

@@ -3,7 +3,8 @@
 use zimra_protocol::api::{
     AccountRequest, AccountSummary, Attachment, Conversation, ConversationRequest, FeedPage,
     Message, MessageRange, Operation, Page, PageQuery, Password, PositionUpdate, Post, PostRequest,
-    Profile, Request, Role, SendOptions, SessionInfo, Settings, SyncPage, SyncPosition,
+    Profile, PushStatus, PushSubscription, Request, Role, SendOptions, SessionInfo, Settings,
+    SyncPage, SyncPosition,
 };
 use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, IdempotencyKey, MediaId, PostId, SessionId, Token,
@@ -127,6 +128,20 @@ impl Session {
     /// Sets whether [`Self::set_positions`] tells peers how far the account has read.
     pub async fn set_read_sharing(&self, is_shared: bool) -> Result<Settings, Error> {
         self.execute(AccountRequest::UpdateSettings { share_read_position: Some(is_shared) }).await
+    }
+
+    /// Returns the cluster's key for subscribing to pushes, and this session's subscription.
+    pub async fn get_push_status(&self) -> Result<PushStatus, Error> {
+        self.execute(AccountRequest::GetPushStatus).await
+    }
+
+    /// Sets or removes where this session gets pushes while it has no event stream.
+    pub async fn set_push_subscription(
+        &self,
+        subscription: Option<PushSubscription>,
+    ) -> Result<(), Error> {
+        let subscription = subscription.map(Box::new);
+        self.execute(AccountRequest::SetPushSubscription { subscription }).await
     }
 
     /// Changes the password and revokes the account's other sessions.

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
 use zimra_protocol::{SatelliteId, Slot, Timestamp, WorkerLayout};
 
-use crate::{ConfigError, EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig};
+use crate::{
+    ConfigError, EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig, PushConfig,
+};
 
 /// The settings that all satellites and clients of a cluster share.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub struct ClusterConfig {
     pub limits: LimitsConfig,
     /// The quota and expiry of files.
     pub media: MediaConfig,
+    /// The push services that sessions may use.
+    pub push: PushConfig,
     /// The cost of hashing a password.
     pub password_hash: PasswordHashConfig,
 }

@@ -8,6 +8,7 @@
 mod cluster;
 mod data_directory;
 mod file;
+mod push;
 mod sections;
 mod shared_settings;
 mod validation;
@@ -15,5 +16,6 @@ mod validation;
 pub use cluster::ClusterConfig;
 pub use data_directory::DataDirectory;
 pub use file::ConfigError;
+pub use push::PushConfig;
 pub use sections::{EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig, RateLimit};
 pub use shared_settings::{ABSENT_VALUE, ID_KEY_NAME, SharedSettings, get_mismatch_advice};

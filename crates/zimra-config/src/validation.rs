@@ -13,6 +13,7 @@ impl ClusterConfig {
         validate_hosts(&self.hosts)?;
         self.build_schedule()?;
         self.limits.validate()?;
+        self.push.validate()?;
         let highest_base_port = 65_536 - self.constellation.get_satellite_count() as u32;
         for (key, value, range) in [
             ("base_port", self.base_port.into(), 1..=highest_base_port),

@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_core::{Input, NodeCore, SharedState, has_log_entries};
 use zimra_orbit::Schedule;
+use zimra_protocol::hash::hash_value;
 use zimra_protocol::{IdCipher, LogRecord, MemoryPart, SatelliteId, WorkerAddress, WorkerLayout};
+use zimra_push::WebPushSender;
 use zimra_storage::{
     ARCHIVE_DIRECTORY, ArchiveStore, MediaFiles, SatelliteDirectory, Wal, WalConfig, WalEvent,
 };
@@ -135,9 +137,16 @@ impl Satellite {
                 links.request_turn();
             }
         });
+        let mut shared = SharedState::new(cipher, archive.clone(), media);
+        if !cluster.push.origins.is_empty() {
+            // Subscriptions are bound to this key, so it never changes.
+            let secret = hash_value(&("push signing key", id_key));
+            let sender = WebPushSender::new(secret, cluster.push.contact.clone())?;
+            shared = shared.with_push_sender(Arc::new(sender));
+        }
         let satellite = Arc::new(Self {
             id,
-            shared: SharedState::new(cipher, archive.clone(), media),
+            shared,
             network: Arc::new(Network::new(
                 &credential,
                 cluster.clone(),

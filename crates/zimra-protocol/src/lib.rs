@@ -26,6 +26,7 @@ mod media_store;
 mod memory;
 pub mod prefetch;
 mod public_ids;
+mod push_sender;
 mod scheduling;
 mod slots;
 mod state_machine;
@@ -48,6 +49,7 @@ pub use memory::{MemoryPart, MemoryScope};
 pub use public_ids::{
     AccountId, ConversationId, Cursor, MediaId, ParseIdError, PostId, SessionId, Token, UploadId,
 };
+pub use push_sender::{PUSH_TIMEOUT, PushResult, PushResultSlot, PushSender};
 pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};
 pub use state_machine::{RecoveryOrder, StateMachine};

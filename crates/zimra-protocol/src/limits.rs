@@ -5,6 +5,15 @@ use std::time::Duration;
 
 use crate::{Error, ErrorCode};
 
+/// The sessions of one account that can have a push subscription.
+pub const MAX_PUSH_SUBSCRIPTIONS: usize = 4;
+/// The length of a push subscription's endpoint.
+pub const MAX_PUSH_ENDPOINT_BYTES: usize = 1024;
+/// The conversations that one push names.
+pub const MAX_PUSH_CONVERSATIONS: usize = 10;
+/// The time between two pushes that one satellite sends for one account.
+pub const PUSH_INTERVAL: Duration = Duration::from_secs(30);
+
 /// The text of a post or message.
 pub const MAX_TEXT_BYTES: usize = 16 * 1024;
 /// A request body or client frame.

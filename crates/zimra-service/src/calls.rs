@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::import::ImportBatch;
 
-use crate::{accounts, archive, media, messaging, outbox, publishing, recovery};
+use crate::{accounts, archive, media, messaging, outbox, publishing, push, recovery};
 
 /// The round trip from a cell to the nearest holder of most archive partitions.
 const ARCHIVE_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -45,6 +45,7 @@ pub enum CellCall {
     ReplaceLostRecords,
     Recovery(recovery::CellCall),
     Media(media::CellCall),
+    Push(push::CellCall),
 }
 
 /// The reply to a [`CellCall`].
@@ -59,6 +60,7 @@ pub enum CellReply {
     Archived,
     Recovery(recovery::CellReply),
     Media(media::CellReply),
+    Push(push::CellReply),
 }
 
 /// A call to one worker of one satellite.

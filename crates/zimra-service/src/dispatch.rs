@@ -8,6 +8,7 @@ use zimra_protocol::import::ImportBatch;
 use zimra_protocol::{CellId, Error, MonotonicTime, Priority, SatelliteId, Token, WorkClass};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
+use crate::push;
 use crate::validation::create_field_error;
 use crate::{
     CallOptions, CellCall, CellReply, ReplyWindow, Service, StreamRequest, WorkerCall, WorkerReply,
@@ -135,6 +136,9 @@ impl Service {
             CellCall::Media(call) => {
                 Box::pin(media::handle_cell_call(self, cell, call)).await.map(CellReply::Media)
             }
+            CellCall::Push(call) => {
+                Box::pin(push::handle_cell_call(self, cell, call)).await.map(CellReply::Push)
+            }
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }
@@ -214,6 +218,7 @@ impl Service {
                 Effect::Accounts(effect) => accounts::handle_effect(self, cell, effect),
                 Effect::Messaging(effect) => messaging::handle_effect(self, cell, effect),
                 Effect::Publishing(effect) => publishing::handle_effect(self, cell, effect),
+                Effect::Push(effect) => push::handle_effect(self, cell, effect),
                 Effect::Outbox(class) => outbox::handle_new_entries(self, cell, class),
             }
         }
@@ -272,6 +277,7 @@ impl Service {
             publishing::list_metrics(self),
             outbox::list_metrics(self),
             archive::list_metrics(self),
+            push::list_metrics(self),
         ]
         .concat()
     }

@@ -27,6 +27,7 @@ mod outbox;
 mod page_position;
 mod post_bodies;
 mod publishing;
+mod push;
 mod reachability;
 mod records;
 mod recovery;
@@ -48,6 +49,7 @@ pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELA
 pub use messaging::{StreamCredit, StreamRequest};
 pub use page_position::PagePosition;
 pub use publishing::CachedPage;
+pub use push::MemoryPushSender;
 pub use recovery::{CellProgress, CellReplica, KnownCells};
 pub use reply_window::ReplyWindow;
 pub use service::{Service, SharedState};

@@ -14,7 +14,7 @@ use zimra_orbit::Schedule;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{
     CellId, Error, ErrorCode, IdCipher, JobPool, KeyValueStore, MediaStore, MonotonicTime,
-    Priority, WorkerAddress,
+    Priority, PushSender, WorkerAddress,
 };
 use zimra_social::{Command, Outcome, TypedRequest};
 
@@ -33,6 +33,7 @@ pub struct SharedState {
     pub(crate) archive: Arc<archive::Holder>,
     /// Of the post caches of all workers.
     pub(crate) cache_segment_count: Arc<AtomicUsize>,
+    pub(crate) push_sender: Option<Arc<dyn PushSender>>,
 }
 
 impl SharedState {
@@ -46,7 +47,13 @@ impl SharedState {
             cipher,
             archive: Arc::new(archive::Holder::new(archive, media)),
             cache_segment_count: Arc::default(),
+            push_sender: None,
         }
+    }
+
+    /// Lets sessions subscribe to pushes, which `sender` posts.
+    pub fn with_push_sender(self, sender: Arc<dyn PushSender>) -> Self {
+        Self { push_sender: Some(sender), ..self }
     }
 
     /// Like [`Self::new`], with both stores in `store`.
@@ -75,6 +82,7 @@ pub struct ServiceState {
     pub(crate) accounts: accounts::WorkerState,
     pub(crate) messaging: messaging::WorkerState,
     pub(crate) publishing: publishing::WorkerState,
+    pub(crate) push: crate::push::WorkerState,
     pub(crate) outbox: outbox::WorkerState,
     pub(crate) archive: archive::WorkerState,
     pub(crate) recovery: crate::recovery::WorkerState,
@@ -113,6 +121,7 @@ impl Service {
             accounts: accounts::WorkerState::default(),
             messaging: messaging::WorkerState::default(),
             publishing,
+            push: crate::push::WorkerState::default(),
             outbox: outbox::WorkerState::new(&crate::notices::NoticeDispatcher),
             archive: archive::WorkerState::default(),
             recovery: crate::recovery::WorkerState::default(),

@@ -74,6 +74,8 @@ pub(crate) struct Parameters {
     pub(crate) has_files: bool,
     /// Adds quotes, edits, reactions, shared positions and backlog limits.
     pub(crate) has_rich_actions: bool,
+    /// Whether devices subscribe to pushes.
+    pub(crate) has_push: bool,
     pub(crate) max_action_interval_ms: u64,
     /// Long texts make checkpoints span several frames, and fill archive batches.
     pub(crate) long_text_probability: f64,
@@ -131,6 +133,7 @@ impl Parameters {
             actions: [Action::BASE_MIX, &optional_actions].concat(),
             has_files: false,
             has_rich_actions: false,
+            has_push: false,
             max_action_interval_ms: random.choose_item(&[300, 600, 3000]),
             long_text_probability: random.choose_item(&[0.0, 0.05, 0.3]),
             unordered_key_probability: random.choose_item(&[0.0, 0.2, 1.0]),
@@ -167,6 +170,8 @@ fn draw_config(random: &Random) -> ClusterConfig {
     };
     // The loser of a race for a handle must not lock the winner out.
     config.limits.account_failed_logins.burst = 10_000;
+    config.push.origins = vec![crate::workload::PUSH_ORIGIN.into()];
+    config.push.contact = "mailto:operator@example.org".into();
     if random.draw_bool(0.1) {
         config.limits.account_writes = LOW_WRITE_LIMIT;
     }

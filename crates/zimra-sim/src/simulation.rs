@@ -42,6 +42,7 @@ pub fn simulate_seed(seed: u64) -> Report {
     simulate_with_overrides(seed, |parameters| {
         parameters.has_files = seed % 4 == 3;
         parameters.has_rich_actions = seed % 2 == 1;
+        parameters.has_push = seed % 8 == 5;
     })
 }
 

@@ -7,7 +7,7 @@ use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
     AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, media, messaging,
-    outbox, publishing, recovery, streams,
+    outbox, publishing, push, recovery, streams,
 };
 
 /// An entry of a cell's log.
@@ -31,6 +31,7 @@ pub enum Command {
     /// Lets a [`RecordedWrite`] store the success of a write whose effect the cell already has.
     NoOperation,
     Media(media::Command),
+    Push(push::Command),
 }
 
 impl Command {
@@ -92,6 +93,7 @@ pub enum Outcome {
     RulesSet,
     Recovery(recovery::Outcome),
     Media(media::Outcome),
+    Push(push::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.
@@ -107,6 +109,7 @@ pub enum Effect {
     Accounts(accounts::Effect),
     Messaging(messaging::Effect),
     Publishing(publishing::Effect),
+    Push(push::Effect),
     /// The outbox has new entries of this class.
     Outbox(outbox::DeliveryClass),
 }

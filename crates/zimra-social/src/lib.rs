@@ -22,6 +22,7 @@ pub mod messaging;
 pub mod outbox;
 mod outbox_series;
 pub mod publishing;
+pub mod push;
 mod recorded_write;
 pub mod recovery;
 mod rules;

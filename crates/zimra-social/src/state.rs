@@ -11,6 +11,7 @@ use crate::media::{self, MediaState};
 use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
 use crate::publishing::{self, FollowHistories, Publishing};
+use crate::push::{self, Subscriptions};
 use crate::streams::Streams;
 use crate::{
     Applied, CellClock, Command, Effect, Effects, Outcome, Table, clock, recorded_write, recovery,
@@ -59,6 +60,8 @@ pub struct CellState {
     pub post_recounts: Table<u32, publishing::PostRecount>,
     /// Uploads, quotas, expiries and avatars.
     pub media: MediaState,
+    /// The push subscriptions of sessions.
+    pub push: Subscriptions,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -114,6 +117,7 @@ checkpoint_fields!(CellState {
     media,
     messaging.annotation_reaches,
     messaging.positions,
+    push,
 });
 
 impl CellState {
@@ -138,6 +142,7 @@ impl CellState {
             archive_mismatch_count: None,
             post_recounts: Table::default(),
             media: MediaState::default(),
+            push: Subscriptions::default(),
         }
     }
 
@@ -159,6 +164,7 @@ impl CellState {
         let outcome = recorded_write::apply_entry(self, command, &mut effects)
             .unwrap_or_else(Outcome::Refused);
         messaging::archive_full_logs(self, &effects);
+        push::remove_closed_sessions(self, &effects);
         for (class, previous_end) in previous_ends {
             if get_end(self, class) != previous_end {
                 effects.push(Effect::Outbox(class));
@@ -223,6 +229,7 @@ impl CellState {
                 Ok(Outcome::Recovery(recovery::apply_command(self, command, effects)))
             }
             Command::Media(command) => media::apply_command(self, command).map(Outcome::Media),
+            Command::Push(command) => push::apply_command(self, command).map(Outcome::Push),
             Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),

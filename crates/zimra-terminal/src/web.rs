@@ -55,6 +55,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/people.js",
     "/views/posts.js",
     "/views/profile.js",
+    "/views/push-switch.js",
     "/views/settings.js",
     "/views/sign-in.js",
     "/views/thread.js",

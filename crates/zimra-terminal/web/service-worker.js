@@ -1,4 +1,4 @@
-// Caches the client's files, so that a page loads without the terminal.
+// Caches the client's files, so that a page loads without the terminal, and shows pushes.
 //
 // The terminal prepends FILES, so a new version changes this script, and replaces all files at once.
 
@@ -14,6 +14,20 @@ worker.addEventListener("fetch", event => {
 	const match = caches.match(pathname, {cacheName: FILES.version});
 	event.respondWith(match.then(file => file ?? fetch(pathname)));
 });
+worker.addEventListener("push", event => event.waitUntil(showPush(event.data.json())));
+worker.addEventListener("notificationclick", event => {
+	event.notification.close();
+	event.waitUntil(worker.clients.openWindow(event.notification.data));
+});
+
+/** @param {{conversations: {conversation_id: string, unread_count: number}[]}} push */
+function showPush({conversations}) {
+	const notifications = conversations.map(({conversation_id: tag, unread_count: count}) => {
+		const body = `${count} unread message${count > 1 ? "s" : ""}`;
+		return {body, tag, renotify: true, data: `/#/chat/${tag}`};
+	});
+	return Promise.all(notifications.map(it => worker.registration.showNotification("Zimra", it)));
+}
 
 async function cacheFiles() {
 	await (await caches.open(FILES.version)).addAll(FILES.paths);

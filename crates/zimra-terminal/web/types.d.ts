@@ -309,7 +309,8 @@ type RestorePosition = (url: string, area: Element, signal: AbortSignal) => void
 interface WorkerScope {
 	addEventListener(type: string, listener: (event: any) => void): void;
 	skipWaiting(): Promise<void>;
-	clients: {claim(): Promise<void>};
+	clients: {claim(): Promise<void>; openWindow(url: string): Promise<unknown>};
+	registration: ServiceWorkerRegistration;
 }
 
 type Deletion = {conversation_id: string; deleted_sequence: number};

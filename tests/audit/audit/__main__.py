@@ -21,6 +21,7 @@ from .files import probe_files
 from .history import History
 from .limits import probe_limits
 from .outage import OUTAGE_PROFILE, probe_outage
+from .push import probe_push
 from .recorder import Device
 from .refusals import probe_refusals
 from .starvation import inject_starved_faults
@@ -50,6 +51,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_history(cluster: Cluster, history: History, arguments: argparse.Namespace) -> list[str]:
     """Fills `history`, and returns the violations of the probes, whose calls are not part of it."""
+    has_push = not arguments.old_binary
+    if has_push:
+        cluster.enable_push()
     cluster.start_satellites()
     cluster.start_terminals()
     workload, violations = Workload(history, cluster.terminal_ports), list[str]()
@@ -58,7 +62,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         violations += probe_upgrade(cluster, workload, arguments.binary)
     cluster.start_idle_terminals()
     workload.stop_event.clear()
-    with ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(16) as executor:
         annotations = executor.submit(
             probe_annotations, cluster.terminal_ports, workload.stop_event
         )
@@ -66,6 +70,8 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         visibility = executor.submit(probe_visibility, cluster, workload.stop_event)
         ports = cluster.terminal_ports
         files = executor.submit(probe_files, ports, cluster.data_directory, workload.stop_event)
+        push_arguments = ports, cluster.push_port, workload.stop_event
+        push = executor.submit(probe_push, *push_arguments) if has_push else None
         users, duration_s = workload.users, arguments.duration
         if (loop_count := arguments.starve) is None:
             workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
@@ -74,6 +80,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
                 lambda: inject_starved_faults(cluster, history, users, loop_count, duration_s)
             )
     violations += annotations.result() + refusals.result() + visibility.result() + files.result()
+    violations += push.result() if push else []
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")

@@ -43,12 +43,19 @@ class Cluster:
         self.terminal_ports = [base_port + 100 + index for index in range(len(LOCATIONS))]
         first_idle_port = self.terminal_ports[-1] + 1
         self.idle_terminal_ports = range(first_idle_port, first_idle_port + IDLE_TERMINAL_COUNT)
+        self.push_port = base_port + 99
         self.log_path = output_directory / "zimra.log"
         self.profile_path = output_directory / "profile.toml"
         self.profile_path.write_text(profile)
         self.environment = os.environ | {"ZIMRA_DATA_DIR": str(self.data_directory)}
         self.environment.setdefault("ZIMRA_LOG", "warn,zimra=debug")
         self.processes: dict[str, subprocess.Popen[str]] = {}
+
+    def enable_push(self) -> None:
+        """Permits a push service at `push_port`. It must precede the first start."""
+        origins = f'origins = ["http://127.0.0.1:{self.push_port}"]'
+        with self.profile_path.open("a") as profile:
+            profile.write(f'[push]\n{origins}\ncontact = "mailto:operator@example.org"\n')
 
     def start_satellites(self) -> None:
         """A restart uses the data directory's own configuration."""

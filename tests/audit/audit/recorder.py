@@ -56,6 +56,8 @@ ROUTES = {
     "remove_reaction": "DELETE /conversations/{conversation_id}/messages/{sequence}/reaction",
     "set_positions": "PUT /positions",
     "update_settings": "PATCH /accounts/me/settings",
+    "get_push_status": "GET /push",
+    "subscribe_to_push": "PUT /push",
     "add_member": "PUT /conversations/{conversation_id}/members/{account_id}",
     "remove_member": "DELETE /conversations/{conversation_id}/members/{account_id}",
     "upload_media": "POST /media",

@@ -166,6 +166,8 @@ async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<(
     timer
         .measure_write(user, async || Ok(UpdateSettings { share_read_position: Some(true) }))
         .await?;
+    timer.measure_write(user, async || Ok(SetPushSubscription { subscription: None })).await?;
+    timer.measure_read(user, GetPushStatus, None).await?;
     timer.measure_read(user, GetSettings, None).await
 }
 

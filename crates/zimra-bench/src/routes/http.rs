@@ -117,6 +117,9 @@ impl From<&AccountRequest> for HttpRequest {
                 Self::new("PATCH", "/accounts/me/settings", &[])
                     .with_body(json!({"share_read_position": share_read_position}))
             }
+            GetPushStatus => Self::new("GET", "/push", &[]),
+            // The benchmark's cluster permits no push service.
+            SetPushSubscription { .. } => Self::new("DELETE", "/push", &[]),
             ListSessions => Self::new("GET", "/sessions", &[]),
             RevokeSession { session_id } => Self::new("DELETE", "/sessions/*", &[session_id]),
             GetProfile { account_id: None } => Self::new("GET", "/accounts/me", &[]),

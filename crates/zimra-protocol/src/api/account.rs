@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Media;
 use super::content::declare_writes;
+use super::{Media, PushSubscription};
 use crate::{AccountId, SessionId, Timestamp, Token};
 
 /// A request about an account.
@@ -27,6 +27,10 @@ pub enum AccountRequest {
     LookUpHandle { handle: String },
     /// Changes the given fields. Returns the caller's `Profile`.
     UpdateProfile { display_name: Option<String>, bio: Option<String> },
+    /// Returns the session's `Push`.
+    GetPushStatus,
+    /// Replaces or removes the session's subscription. Returns `Done`.
+    SetPushSubscription { subscription: Option<Box<PushSubscription>> },
     /// Changes the password and revokes the other sessions. Returns `Done`.
     ChangePassword { current_password: Password, password: Password },
     /// Deletes the caller's account for good. Returns `Done`, also for a repeat by the same session.
@@ -39,12 +43,13 @@ pub enum AccountRequest {
 
 declare_writes! {
     AccountRequest {
-        reads: GetSettings, ListSessions, GetProfile, LookUpHandle;
+        reads: GetPushStatus, GetSettings, ListSessions, GetProfile, LookUpHandle;
         SignUp { handle, password: _, latitude, longitude, source: _ } =>
             ([0_u8, 0], handle, latitude, longitude),
         SignIn { handle, password: _, source: _ } => ([0_u8, 1], handle),
         RevokeSession { session_id } => ([0_u8, 3], session_id),
         UpdateProfile { display_name, bio } => ([0_u8, 6], display_name, bio),
+        SetPushSubscription { subscription } => ("push", subscription),
         ChangePassword { current_password: _, password: _ } => "password",
         DeleteAccount { password: _ } => "deletion",
         UpdateSettings { share_read_position } => ("settings", share_read_position),

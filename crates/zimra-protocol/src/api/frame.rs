@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
-    FeedPage, FileBytes, Media, MediaRequest, Message, Page, Post, PostRequest, Profile, Receipt,
-    SessionInfo, Settings, SyncPage, Upload,
+    FeedPage, FileBytes, Media, MediaRequest, Message, Page, Post, PostRequest, Profile,
+    PushStatus, Receipt, SessionInfo, Settings, SyncPage, Upload,
 };
 use crate::codec::Encoded;
 use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
@@ -184,6 +184,7 @@ pub enum Response {
         items: Vec<Message>,
         has_more: bool,
     },
+    Push(PushStatus),
     Upload(Upload),
     MediaPart(Media, FileBytes),
 }

@@ -9,6 +9,7 @@ mod conversation;
 mod frame;
 mod media;
 mod post;
+mod push;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,6 +27,7 @@ pub use media::{
     Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
 };
 pub use post::{FeedPage, Post, PostRequest};
+pub use push::{PushContent, PushStatus, PushSubscription, UnreadConversation};
 
 use crate::{CellId, Cursor, LeaseNumber, SatelliteId};
 

@@ -42,7 +42,7 @@ pub(crate) use unfinished_sign_ups::finish_sign_ups;
 use crate::account_versions::AccountVersion;
 use crate::calls::define_cell_calls;
 use crate::writes::{FenceWrite, execute_write, fence_write};
-use crate::{Service, messaging};
+use crate::{Service, messaging, push};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
@@ -141,6 +141,11 @@ pub(crate) async fn handle_request(
         AccountRequest::GetSettings => settings::get_settings(service, admit_session()?.account),
         &AccountRequest::UpdateSettings { share_read_position } => {
             execute_write::<settings::SettingsUpdate>(service, request, share_read_position).await
+        }
+        AccountRequest::GetPushStatus => push::get_status(service, admit_session()?),
+        AccountRequest::SetPushSubscription { subscription } => {
+            let subscription = subscription.as_deref();
+            execute_write::<push::SubscriptionChange>(service, request, subscription).await
         }
         AccountRequest::LookUpHandle { handle } => {
             let caller = admit_session()?.account;

@@ -272,6 +272,7 @@ async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<Event
         true => Box::pin(read_first_batch(service, &poll.subscription)).await?,
         false => read_batch(service, &poll.subscription, false).await?,
     };
+    crate::push::record_stream_read(service, poll.subscription.session);
     if poll.is_first && !poll.is_resumed {
         service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
     }
@@ -319,7 +320,9 @@ pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<
         Either::Left((result, _)) => result?,
         Either::Right(_) => return Ok(batch),
     }
-    read_batch(service, &poll.subscription, poll.is_first).await
+    let batch = read_batch(service, &poll.subscription, poll.is_first).await?;
+    crate::push::record_stream_read(service, poll.subscription.session);
+    Ok(batch)
 }
 
 #[cfg(test)]

@@ -259,6 +259,10 @@ impl TestCluster {
     }
 
     /// Returns the sum of the metric `name` over the workers of `satellite`.
+    pub(crate) fn take_pushes(&self) -> Vec<(String, zimra_protocol::api::PushContent)> {
+        self.world.push_sender.take_pushes()
+    }
+
     pub(crate) fn get_metric(&self, satellite: SatelliteId, name: &str) -> u64 {
         let satellite = self.world.get_satellite(satellite);
         let metrics = satellite.workers.iter().flat_map(Service::list_metrics);

@@ -67,6 +67,7 @@ pub(super) struct Satellite {
 type Event = Box<dyn FnOnce()>;
 
 pub(super) struct World {
+    pub(super) push_sender: Arc<crate::MemoryPushSender>,
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
     /// The cell whose previous holder is handling the end of its lease, and still has its replica.
@@ -108,6 +109,7 @@ impl World {
     pub(super) fn new(config: ClusterConfig, spawner: LocalSpawner) -> Self {
         Self {
             cells: RefCell::default(),
+            push_sender: Arc::default(),
             handles: RefCell::default(),
             released_cell: Cell::default(),
             faults: Cell::default(),
@@ -188,7 +190,8 @@ impl World {
         store: Arc<MemoryStore>,
     ) -> Rc<Satellite> {
         let cipher = IdCipher::new([7; 16]).with_restore_generation(self.config.restore_generation);
-        let shared = SharedState::in_memory(cipher, store.clone());
+        let shared = SharedState::in_memory(cipher, store.clone())
+            .with_push_sender(self.push_sender.clone());
         let workers = (0..self.config.worker_count).map(|worker| {
             let address = WorkerAddress { satellite: id, worker };
             let host = Rc::new(TestHost { world: self.clone(), address });

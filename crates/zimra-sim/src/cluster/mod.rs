@@ -92,6 +92,7 @@ pub(crate) struct Cluster {
     pub(crate) config: Arc<ClusterConfig>,
     pub(crate) schedule: Arc<Schedule>,
     pub(crate) cipher: IdCipher,
+    pub(crate) push_sender: Arc<zimra_service::MemoryPushSender>,
     pub(crate) network: NetworkQuality,
     /// The satellites that have been used. Most of a large constellation never is.
     pub(crate) satellites: BTreeMap<SatelliteId, Satellite>,
@@ -127,6 +128,7 @@ impl Cluster {
             config,
             schedule,
             cipher: IdCipher::new(random.draw_bytes()),
+            push_sender: Arc::default(),
             network,
             satellites: BTreeMap::new(),
             slots: Arc::default(),

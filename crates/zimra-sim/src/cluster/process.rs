@@ -129,7 +129,8 @@ impl Cluster {
         let max_drift_ppm = self.hardware.max_clock_drift_ppm;
         let clock = MonotonicClock::new(&self.random, self.queue.now, max_drift_ppm);
         let store = self.satellites[&id].archive.store.clone();
-        let shared = SharedState::in_memory(self.cipher.clone(), store);
+        let shared = SharedState::in_memory(self.cipher.clone(), store)
+            .with_push_sender(self.push_sender.clone());
         let (started_at, satellite) = (self.queue.now, self.get_satellite(id));
         satellite.process = Some(Process { clock, started_at, workers: BTreeMap::new(), shared });
         let groups = satellite.log.replay_records();

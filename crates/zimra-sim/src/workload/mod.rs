@@ -7,6 +7,7 @@ mod device;
 mod events;
 mod files;
 mod large_groups;
+mod push;
 mod read_back;
 mod rich_actions;
 
@@ -19,6 +20,7 @@ use zimra_protocol::{AccountId, ConversationId, MediaId, PostId};
 pub(crate) use self::actions::Action;
 use self::device::Device;
 pub(crate) use self::large_groups::LargeGroups;
+pub(crate) use self::push::PUSH_ORIGIN;
 pub(crate) use self::read_back::read_back;
 use crate::simulation::Simulation;
 
@@ -34,6 +36,7 @@ pub(crate) struct Workload {
     /// Every acknowledged file.
     files: RefCell<Vec<MediaId>>,
     shared_positions: RefCell<rich_actions::SharedPositions>,
+    pushes: RefCell<push::PushRecord>,
     /// Numbers devices and writes.
     last_number: Cell<u32>,
     is_stopping: Cell<bool>,
@@ -129,6 +132,9 @@ async fn run_user(simulation: &Rc<Simulation>, index: usize) -> Result<(), Strin
         if device_index == 0 {
             session.choose_settings().await?;
             workload.sessions.borrow_mut().push(session.clone());
+        }
+        if parameters.has_push {
+            session.subscribe_to_push(device_index).await?;
         }
         if device_index == 0 && parameters.has_files {
             let session = session.clone();

@@ -86,7 +86,12 @@ impl Session {
         let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
         let request =
             ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
-        for row in read_value!(self, request, Response::Conversations(page) => page.items) {
+        let rows = read_value!(self, request, Response::Conversations(page) => page.items);
+        if self.device.simulation.parameters.has_push {
+            let request = zimra_protocol::api::AccountRequest::GetPushStatus;
+            self.check_pushes(read_value!(self, request, Response::Push(status) => status), &rows)?;
+        }
+        for row in rows {
             let history = self.read_messages(row.conversation_id).await?;
             check_equal(
                 "last_sequence",

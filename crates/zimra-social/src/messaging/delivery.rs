@@ -20,6 +20,7 @@ use super::previews::Preview;
 use super::succession::handle_member_joined;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use crate::outbox::{self, DeliveryClass};
+use crate::push::RowSnapshot;
 use crate::streams::Record;
 use crate::{CellClock, CellState, Effects, Rules};
 
@@ -462,6 +463,7 @@ pub(crate) fn apply_notice(
     for &(index, ref spans) in recipients {
         let account = AccountKey { cell: state.cell, index };
         if let Some(recipient) = state.accounts.get(index) {
+            let snapshot = RowSnapshot::from_state(state, account, update.conversation);
             let Messaging { inboxes, peer_names, .. } = &mut state.messaging;
             let changes = inboxes.merge_update(
                 account,
@@ -486,6 +488,11 @@ pub(crate) fn apply_notice(
             );
             if has_joined {
                 handle_member_joined(state, index, update.conversation);
+            }
+            if let Some(snapshot) = snapshot
+                && update.sender.is_none_or(|it| !state.publishing.is_blocking(index, it))
+            {
+                snapshot.report_unread_message(state, effects);
             }
         }
     }

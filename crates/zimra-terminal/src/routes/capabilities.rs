@@ -18,6 +18,7 @@ const FEATURES: &[&str] = &[
     "edits",
     "minimal_replies",
     "positions",
+    "push",
     "quotes",
     "reactions",
     "read_sequence",

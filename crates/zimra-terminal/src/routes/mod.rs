@@ -10,6 +10,7 @@ mod media;
 mod messages;
 mod positions;
 mod posts;
+mod push;
 
 use axum::body::Bytes;
 use axum::http::{StatusCode, header};
@@ -39,6 +40,7 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(annotations::build_router())
         .merge(positions::build_router())
         .merge(events::build_router())
+        .merge(push::build_router())
         .merge(media::build_router(client.clone()))
         .merge(capabilities::build_router())
         .split_for_parts();

@@ -13,6 +13,7 @@ import {
 	renderScrollArea,
 	renderSubmitButton,
 } from "./components.js";
+import {renderPushSwitch} from "./push-switch.js";
 
 /**
  * The last password change, while it is unknown whether it was saved.
@@ -29,6 +30,7 @@ export function renderSettings(signal) {
 		renderScrollArea(
 			createElement("h2", {}, "Privacy"),
 			renderSharingSwitch(signal),
+			renderPushSwitch(signal),
 			createElement("h2", {}, "Password"),
 			renderPasswordForm(),
 			createElement("h2", {}, "Blocked accounts"),

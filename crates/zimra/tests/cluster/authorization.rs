@@ -25,6 +25,9 @@ const CASES: &str = r#"
 200 200 200 200 200 401 401  PATCH /v1/accounts/me {"bio": "text"}
 200 200 200 200 200 401 401  GET /v1/accounts/me/settings
 200 200 200 200 200 401 401  PATCH /v1/accounts/me/settings {"share_read_position": false}
+200 200 200 200 200 401 401  GET /v1/push
+400 400 400 400 400 401 401  PUT /v1/push {"endpoint": "https://push.example.org/a", "keys": {"p256dh": "BGsX0fLhLEJH-Lzm5WOkQPJ3A32BLeszoPShOUXYmMKWT-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU", "auth": "AAAAAAAAAAAAAAAAAAAAAA"}}
+204 204 204 204 204 401 401  DELETE /v1/push
 200 200 200 200 200 401 401  GET /v1/accounts/$owner
 200 200 200 200 200 401 401  GET /v1/accounts/lookup?handle=owner
 204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change

@@ -113,6 +113,7 @@ fn stored_results_match_their_golden_file() {
             }
             .into(),
         ),
+        ("set_push", AccountRequest::SetPushSubscription { subscription: None }.into()),
         ("update_settings", UpdateSettings { share_read_position: Some(false) }.into()),
     ];
     let mut golden = zimra_golden::Golden::default();

@@ -20,6 +20,7 @@ mod monotonic_reads;
 mod notice_commands;
 mod positions;
 mod previews;
+mod push;
 mod queued_sends;
 mod recovery;
 mod refusals;
