@@ -518,7 +518,10 @@ impl NodeCore {
                 PeerMessage::SlotProbeReply => {}
                 PeerMessage::Impaired => self.sender.borrow_health().record_impairment(now, from),
                 PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
-                PeerMessage::SlowLink => self.prolong_impairment(now + SLOW_LINK_DURATION),
+                PeerMessage::SlowLink => self.prolong_impairment(
+                    now + SLOW_LINK_DURATION,
+                    format_args!("satellite {from} reports a slow link"),
+                ),
                 PeerMessage::VoterQuery(caller, target) => {
                     self.callee.answer_voter_query(caller, target)
                 }
@@ -546,7 +549,13 @@ impl NodeCore {
                     == schedule.get_host(address.satellite),
             }));
             if let Some(expiry) = self.impairment.record_sample(now, pressure, &peers) {
-                self.prolong_impairment(expiry);
+                let peers =
+                    peers.iter().map(|it| (it.health.stall_percent, it.health.sync_delay_ms));
+                let cause = format_args!(
+                    "{pressure:.2?}; stall_percent and sync_delay_ms of peers: {:?}",
+                    Vec::from_iter(peers)
+                );
+                self.prolong_impairment(expiry, cause);
             }
             let mut engine = self.groups.engine.borrow_mut();
             engine.set_health(self.impairment.get_health());
@@ -561,12 +570,12 @@ impl NodeCore {
     }
 
     /// Keeps leases, replicas and clients away at least until `expiry`.
-    fn prolong_impairment(&self, expiry: MonotonicTime) {
+    fn prolong_impairment(&self, expiry: MonotonicTime, cause: std::fmt::Arguments<'_>) {
         let previous_expiry = self.groups.impairment_expiry.get();
         self.groups.impairment_expiry.set(previous_expiry.max(Some(expiry)));
         if previous_expiry.is_none() {
             self.worker.counters.impairments.increment();
-            tracing::warn!("giving up leases: the link or the disk is slow, or CPU time is short");
+            tracing::warn!("giving up leases: {cause}");
             self.update_replica_acceptance();
             self.clients.announce_impairment();
         }
