@@ -69,6 +69,16 @@ machine that was also compiling. No run had an error or an election.
 - **A light follower has almost no timers,** so by reading it would not notice steal time. 50 ms of stolen time in a sample now start its regular wake-ups.
 - With a load average of 270 on the test machine, the throttled owner kept its cells, because no peer had room.
 
+## Whole hosts
+
+On 16 hosts of 8 cores at a tenth of the peak, each 70-90% busy, workers gave up their leases 773 times, 20-50 of a host at once. The run had 116,000 handoffs instead of
+66,000, and its errors came in those periods. The log did not name the cause, and now does. By reading, the cause is this: a host's run queues stall all its workers, their light
+successors on the next host are hardly stalled, and that host then gets twice its load.
+
+- A peer's stall ratio cannot show room: the wait after a wake-up is large beside a light thread's turn even on an idle host.
+- So a peer on another host reads its cores' idle time, only while it has a starved peer. That removes the objection to `/proc/stat` above.
+- Even an idle host cannot take all the load of a saturated one, so the workers leave in turns. Stolen time still moves them at once.
+
 ## One table of peers
 
 The calls' table of peers, the engine's table of reports and the two maps of the link checks are now `HealthTable`. The engine keeps its heartbeat state and its

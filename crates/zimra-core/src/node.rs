@@ -175,6 +175,7 @@ impl NodeCore {
             let creation = leases.creation.clone();
             worker.spawn_task(Box::pin(async move { creation.repeat_claim(group).await }));
         }
+        let impairment = Impairment::new(worker.address.satellite);
         Ok(Self {
             clients: Clients::new(context, leases.clone()),
             worker,
@@ -188,7 +189,7 @@ impl NodeCore {
             tasks,
             inputs: Vec::new(),
             pressure: None,
-            impairment: Impairment::default(),
+            impairment,
             timeout: Some(now.monotonic),
         })
     }
@@ -215,6 +216,11 @@ impl NodeCore {
         self.worker.slowdown.set(slowdown);
         self.sender.calls.borrow_mut().set_work_share(slowdown.compute_work_share());
         self.groups.engine.borrow_mut().set_queue_delay(slowdown.estimate_queue_delay());
+    }
+
+    /// Returns whether the next [`Pressure`] should have its `idle_share`.
+    pub fn needs_idle_share(&self) -> bool {
+        self.impairment.is_measuring_idle_time
     }
 
     /// Reports the pressure on the thread that runs this core.
@@ -549,12 +555,8 @@ impl NodeCore {
                     == schedule.get_host(address.satellite),
             }));
             if let Some(expiry) = self.impairment.record_sample(now, pressure, &peers) {
-                let peers =
-                    peers.iter().map(|it| (it.health.stall_percent, it.health.sync_delay_ms));
-                let cause = format_args!(
-                    "{pressure:.2?}; stall_percent and sync_delay_ms of peers: {:?}",
-                    Vec::from_iter(peers)
-                );
+                let peers = peers.iter().map(|it| it.health);
+                let cause = format_args!("{pressure:.2?}; peers: {:?}", Vec::from_iter(peers));
                 self.prolong_impairment(expiry, cause);
             }
             let mut engine = self.groups.engine.borrow_mut();

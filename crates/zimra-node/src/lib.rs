@@ -25,6 +25,7 @@ mod arenas;
 mod clock;
 mod event_loop;
 mod faults;
+mod idle_meter;
 mod jobs;
 mod lateness;
 mod launcher_relay;

@@ -15,6 +15,8 @@ pub struct Health {
     pub sync_delay_ms: u16,
     /// Satellites of one host that have the same value wait in the same run queues.
     pub run_queue_id: u16,
+    /// The idle time of its cores, in percent. It is measured only for a starved peer on another host.
+    pub idle_percent: u8,
     /// Whether it asks its peers to measure their stalls, because it may give up its leases.
     pub is_starved: bool,
 }

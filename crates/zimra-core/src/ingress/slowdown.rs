@@ -52,6 +52,8 @@ pub struct Pressure {
     pub run_queue_id: u16,
     /// The mean duration of the log's syncs, if any has ended.
     pub sync_delay: Option<Duration>,
+    /// The share of their time that the thread's cores were idle, or 0 if that was not measured.
+    pub idle_share: f32,
 }
 
 /// A thread's time on a core or in a run queue, divided by its time on a core.
@@ -129,6 +131,7 @@ fn measure_pressure(start: ThreadTimes, end: ThreadTimes, interval: Duration) ->
         stolen_share: (stalled - waiting).div_duration_f32(interval),
         stall_ratio: stalled.div_duration_f32(running.max(interval.mul_f32(MIN_RUNNING_SHARE))),
         run_queue_id: end.run_queue_id,
+        idle_share: 0.0,
         sync_delay: (end.sync_time - start.sync_time)
             .checked_div((end.sync_count - start.sync_count) as u32),
     }

@@ -5,12 +5,16 @@
 //! worker that is only saturated by its own load is not stalled, and keeps that load: a peer would be
 //! as slow. So would a peer in the same run queues, although it is hardly stalled while it is light.
 //!
+//! A host's run queues stall all its workers, and their successors share the next host. That has no room for
+//! the load of a whole saturated host. So these workers leave in turns, and only while the peers' cores are idle.
+//!
 //! A thread that sleeps does not notice that it could not have run, nor an idle log a slow disk. So a
 //! worker wakes or syncs regularly while a decision depends on its measurement.
 
 use std::time::Duration;
 
-use zimra_protocol::MonotonicTime;
+use zimra_protocol::hash::hash_value;
+use zimra_protocol::{MonotonicTime, SatelliteId};
 use zimra_replication::Health;
 
 use crate::ingress::admission::{BURST_DURATION, MAX_STANDING_DELAY, TARGET_LAG};
@@ -28,6 +32,10 @@ const RECOVERY_DURATION: Duration = BURST_DURATION.saturating_mul(2);
 /// A relapse within this time doubles that duration, up to this time. Otherwise an intermittent
 /// shortage would move the leases away and back in each of its periods.
 const MAX_RECOVERY_DURATION: Duration = RECOVERY_DURATION.saturating_mul(8);
+
+/// The workers of a host take turns in this many samples. A quarter of them leave before the first are
+/// reflected in their peers' idle time.
+const TURN_COUNT: u8 = 4 * WINDOW_LENGTH as u8;
 
 /// The report of one holder or follower.
 #[derive(Clone, Copy)]
@@ -85,13 +93,22 @@ pub(crate) struct Impairment {
     cpu: Resource,
     disk: Resource,
     run_queue_id: u16,
+    idle_share: f32,
+    /// It is 0 in this worker's turn.
+    turn_index: u8,
     /// Whether the worker is starved, and its peers may have room.
     needs_reports: bool,
     is_measuring_cpu: bool,
+    pub(crate) is_measuring_idle_time: bool,
     pub(crate) is_measuring_disk: bool,
 }
 
 impl Impairment {
+    pub(crate) fn new(satellite: SatelliteId) -> Self {
+        let [hash] = hash_value(&satellite);
+        Self { turn_index: hash % TURN_COUNT, ..Self::default() }
+    }
+
     /// Returns the time until which the worker must decline replicas, if that is after `now`.
     pub(crate) fn record_sample(
         &mut self,
@@ -111,12 +128,22 @@ impl Impairment {
             let is_shared = peer.is_on_same_host && peer.health.run_queue_id == run_queue_id;
             1.0 + if is_shared { wait_ratio } else { 0.0 }
         };
+        self.turn_index = (self.turn_index + 1) % TURN_COUNT;
+        let has_room = |peer: &PeerReport| {
+            let is_idle = f32::from(peer.health.idle_percent) >= 100.0 * STARVED_SHARE;
+            peer.is_on_same_host
+                || now < self.cpu.declines_until
+                || (is_idle && self.turn_index == 0)
+        };
         let peer_factor = compute_median(peers, |peer| {
-            get_shared_factor(peer).max(1.0 + f32::from(peer.health.stall_percent) / 100.0)
+            let factor = if has_room(peer) { get_shared_factor(peer) } else { 1.0 + wait_ratio };
+            factor.max(1.0 + f32::from(peer.health.stall_percent) / 100.0)
         });
         let is_starved = stalled_share >= STARVED_SHARE;
         self.cpu.record_sample(now, is_starved, 1.0 + stall_ratio, peer_factor);
-        self.run_queue_id = run_queue_id;
+        (self.run_queue_id, self.idle_share) = (run_queue_id, pressure.idle_share);
+        self.is_measuring_idle_time =
+            peers.iter().any(|it| it.health.is_starved && !it.is_on_same_host);
         self.needs_reports = is_starved
             && MAX_NORMAL_FACTOR * compute_median(peers, get_shared_factor) <= 1.0 + stall_ratio;
         // A follower has few timers, so it notices only a part of the time that is stolen from it.
@@ -154,6 +181,7 @@ impl Impairment {
             stall_percent: (100.0 * self.cpu.get_excess()) as u16,
             sync_delay_ms: sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
             run_queue_id: self.run_queue_id,
+            idle_percent: (100.0 * self.idle_share) as u8,
             is_starved: self.needs_reports,
         }
     }
@@ -187,7 +215,14 @@ mod tests {
     /// All of its stall is stolen.
     const fn create_pressure(stalled_share: f32, stall_ratio: f32) -> Pressure {
         let stolen_share = stalled_share;
-        Pressure { stalled_share, stolen_share, stall_ratio, run_queue_id: 0, sync_delay: None }
+        Pressure {
+            stalled_share,
+            stolen_share,
+            stall_ratio,
+            run_queue_id: 0,
+            sync_delay: None,
+            idle_share: 0.0,
+        }
     }
 
     fn create_sync(delay_ms: u64) -> Pressure {
@@ -240,9 +275,35 @@ mod tests {
         let samples = [Pressure { stolen_share: 0.0, ..THROTTLED }; 4];
         let peer = create_peer(Health::default());
         assert_eq!(list_refusals(&samples, [peer]), []);
-        assert_eq!(list_refusals(&samples, [PeerReport { is_on_same_host: false, ..peer }]), [3]);
         let confined_peer = create_peer(Health { run_queue_id: 1, ..Health::default() });
         assert_eq!(list_refusals(&samples, [confined_peer]), [3]);
+    }
+
+    /// Returns how many of a host's 160 workers have left after each second of `pressure`.
+    fn count_departures(pressure: Pressure, idle_percent: u8) -> [usize; 5] {
+        let health = Health { idle_percent, ..Health::default() };
+        let peers = [PeerReport { health, is_on_same_host: false }];
+        let mut workers = Vec::from_iter((0..160).map(|it| Impairment::new(SatelliteId(16 * it))));
+        let mut now = MonotonicTime(0);
+        [(); 5].map(|()| {
+            let counts = [(); WINDOW_LENGTH].map(|()| {
+                now = now + SAMPLE_INTERVAL;
+                workers.iter_mut().filter_map(|it| it.record_sample(now, pressure, &peers)).count()
+            });
+            counts[WINDOW_LENGTH - 1]
+        })
+    }
+
+    #[test]
+    fn saturated_host_sheds_in_turns_and_only_to_idle_hosts() {
+        let saturated = Pressure { stolen_share: 0.0, ..THROTTLED };
+        assert_eq!(count_departures(saturated, 30), [0; 5]);
+        let counts = count_departures(saturated, 80);
+        assert!(
+            counts.is_sorted() && (20..80).contains(&counts[1]) && counts[4] == 160,
+            "{counts:?}"
+        );
+        assert_eq!(count_departures(THROTTLED, 0), [160; 5], "stolen time is no load");
     }
 
     #[test]

@@ -99,6 +99,7 @@ impl RunnerMetrics {
 pub(crate) struct Runner {
     satellite: Arc<Satellite>,
     event_loop: EventLoop,
+    idle_meter: crate::idle_meter::IdleMeter,
     components: Components,
     /// The thread on which a light satellite runs. It never passes its components on.
     is_main: bool,
@@ -117,6 +118,7 @@ impl Runner {
         Ok(Self {
             satellite,
             event_loop: EventLoop::new(Pacer::new(poll_interval, request_interval), wait_counts)?,
+            idle_meter: Default::default(),
             components: Components::default(),
             is_main: false,
             arrivals: Vec::new(),
@@ -190,6 +192,9 @@ impl Runner {
             || read_thread_times(self.event_loop.get_active_time(now), &self.satellite.wal);
         let (slowdown, pressure) = meter.poll_sample(now, read_times)?;
         self.event_loop.pacer.slowdown = slowdown;
+        let is_asked = self.components.workers.iter().any(|it| it.core.needs_idle_share());
+        let idle_share = self.idle_meter.measure_share(is_asked).unwrap_or(0.0);
+        let pressure = pressure.map(|pressure| Pressure { idle_share, ..pressure });
         for worker in &mut self.components.workers {
             worker.core.set_slowdown(slowdown);
             pressure.into_iter().for_each(|pressure| worker.core.set_pressure(pressure));
