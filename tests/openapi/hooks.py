@@ -27,6 +27,8 @@ UNSTATED_RULES = [
     "^Idempotency-Key: this header is required",
     "^content_type (must be one of|.* is not accepted for the purpose)",
     "^byte_count must be 1 to",
+    "^prefix must have 3 to 30",
+    "^(ids|handles) must have at most",
     "^a part (must start and end|at offset)",
     # Values depend on the cluster's state.
     "^sequence must be at most",

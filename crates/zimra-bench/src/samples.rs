@@ -24,6 +24,7 @@ pub(crate) enum SampleKind {
     Other,
     /// From the first reconnect after an outage until one queued write was stored, with all repeats.
     QueuedWrite,
+    Like,
 }
 
 impl SampleKind {

@@ -15,6 +15,7 @@ mod command_queue;
 #[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod dispatcher;
 mod driver;
+mod engagement;
 #[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod event_buffer;
 mod event_stream;

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use zimra_protocol::api::{
-    AccountSummary, Conversation, Credentials, FeedPage, Media, Message, Page, Post, Profile,
-    PushStatus, Receipt, Response, SessionInfo, Settings, SyncPage, Upload,
+    AccountSummary, Conversation, Credentials, FeedPage, LikeChange, Media, Message,
+    NotificationPage, Page, Post, Profile, PushStatus, Receipt, Response, SessionInfo, Settings,
+    SyncPage, Upload,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
 use zimra_protocol::{Error, ErrorCode};
@@ -63,6 +64,8 @@ implement_from_response! {
     SyncPage<Conversation>: Response::Conversations(page) => page,
     Acknowledged<Message>: Response::Message(value, receipt) => Self { value, receipt },
     PushStatus: Response::Push(status) => status,
+    Page<LikeChange>: Response::Likes(page) => page,
+    NotificationPage: Response::Notifications(page) => *page,
     Upload: Response::Upload(upload) => upload,
     (Media, Bytes): Response::MediaPart(media, bytes) => (media, bytes.0),
     MessagePage: Response::Messages { items, has_more } => Self { items, has_more },

@@ -230,6 +230,15 @@ impl Session {
         self.execute(PostRequest::SetFollowing { account_id, is_following }).await
     }
 
+    /// Follows an account, and brings only `backfill_count` of its latest posts, up to 20, into the feed.
+    pub async fn follow_with_backfill(
+        &self,
+        account_id: AccountId,
+        backfill_count: u32,
+    ) -> Result<(), Error> {
+        self.execute(PostRequest::FollowWithBackfill { account_id, backfill_count }).await
+    }
+
     /// Lists the accounts that the account follows.
     pub async fn list_following(&self, page: PageQuery) -> Result<Page<AccountSummary>, Error> {
         self.execute(PostRequest::ListFollowing { page }).await

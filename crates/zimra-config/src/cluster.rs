@@ -66,6 +66,8 @@ pub struct ClusterConfig {
     /// needs a lower minimum elevation. Raise it only if link bandwidth is the limit; see
     /// journal/handoff-stride.md.
     pub handoff_stride: u8,
+    /// The handles that no new account can take. An account that has one keeps it.
+    pub reserved_handles: Vec<String>,
     /// The number of directory shards.
     pub directory_shard_count: u16,
     /// The number of archive shards.

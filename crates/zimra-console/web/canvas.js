@@ -1,6 +1,10 @@
 // Drawing primitives, and the colours of style.css.
 
-/** @import { Point } from "./types" */
+/** @import { Label, Point } from "./types" */
+
+/** With more satellites or cells than this, they are drawn smaller and with less detail. */
+export const MAX_DETAILED_COUNT = 200;
+const LABEL_HEIGHT_PX = 14;
 
 const style = getComputedStyle(document.documentElement);
 
@@ -62,6 +66,26 @@ export function drawLine(
   context.beginPath();
   points.forEach(({ x, y }) => context.lineTo(x, y));
   context.stroke();
+}
+
+/**
+ * Draws the labels of the lowest rank first, and omits each that would overlap an earlier one.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Label[]} labels
+ */
+export function drawLabels(context, labels) {
+  /** @type {(Point & { width: number })[]} */
+  const boxes = [];
+  for (const { text, anchor, color } of labels.toSorted((it, other) => it.rank - other.rank)) {
+    const [{ x, y }, width] = [anchor, context.measureText(text).width + 4];
+    const isCovered = boxes.some(
+      (box) =>
+        Math.abs(box.x - x) < (box.width + width) / 2 && Math.abs(box.y - y) < LABEL_HEIGHT_PX,
+    );
+    if (isCovered) continue;
+    boxes.push({ x, y, width });
+    drawLabel(context, text, anchor, color);
+  }
 }
 
 /**

@@ -1,6 +1,6 @@
 // The layer of coastlines and cells. It is drawn only when the state or the viewport changes.
 
-import { COLORS, drawDot, drawLine, resetCanvas } from "./canvas.js";
+import { COLORS, MAX_DETAILED_COUNT, drawDot, drawLine, resetCanvas } from "./canvas.js";
 
 /** @import { Model } from "./model.js" */
 /** @import { Viewport } from "./viewport.js" */
@@ -26,7 +26,8 @@ export function drawGroundLayer(model, viewport, land) {
   const context = resetCanvas("ground");
   drawLand(context, viewport, land);
   drawGraticule(context, viewport);
-  const radius = Math.max(0.8, CELL_RADIUS_DEGREES * viewport.pixelsPerDegree);
+  const minRadius = model.cells.size <= MAX_DETAILED_COUNT ? 3 : 1.3;
+  const radius = Math.max(minRadius, CELL_RADIUS_DEGREES * viewport.pixelsPerDegree);
   for (const cell of model.cells.values()) {
     const point = viewport.projectPosition(cell);
     if (!viewport.containsPoint(point, radius)) continue;

@@ -1,29 +1,36 @@
 // The animated layer: satellites, their links to the named and the selected cells, and handoffs.
 
-import { COLORS, drawDot, drawLabel, drawLine, resetCanvas } from "./canvas.js";
+import {
+  COLORS,
+  MAX_DETAILED_COUNT,
+  drawDot,
+  drawLabels,
+  drawLine,
+  resetCanvas,
+} from "./canvas.js";
 import { computePosition } from "./orbit.js";
 
 /** @import { Model } from "./model.js" */
-/** @import { Cell, Point, Site } from "./types" */
+/** @import { Cell, Label, Point, Site } from "./types" */
 /** @import { Viewport } from "./viewport.js" */
-/** @typedef {{ context: CanvasRenderingContext2D, model: Model, viewport: Viewport, timeUs: number }} Frame */
+/** @typedef {{ context: CanvasRenderingContext2D, model: Model, viewport: Viewport, timeUs: number, labels: Label[] }} Frame */
 
 const HANDOFF_ANIMATION_US = 4e6;
 /** The share of a tenure that a satellite's trail spans. */
 const TRAIL_TENURE_SHARE = 0.45;
-/** With more satellites or cells than this, they are drawn smaller and with less detail. */
-const MAX_DETAILED_COUNT = 200;
 
 /**
  * @param {Model} model
  * @param {Viewport} viewport
  */
 export function drawSatelliteLayer(model, viewport) {
-  const frame = { context: resetCanvas("satellites"), model, viewport, timeUs: model.getTimeUs() };
+  const context = resetCanvas("satellites");
+  const frame = { context, model, viewport, timeUs: model.getTimeUs(), labels: [] };
   model.roles.forEach((role, satellite) => drawSatellite(frame, satellite, role));
   drawHandoffs(frame);
   const otherSites = model.layout.sites.filter((site) => site.cell !== model.selection.cell);
   for (const site of [...otherSites, model.selection]) drawSite(frame, site);
+  drawLabels(context, frame.labels);
 }
 
 /**
@@ -93,7 +100,8 @@ function drawSite(frame, site) {
   drawDot(context, point, isSelected ? 12 : 7, color, 0.2);
   drawDot(context, point, isSelected ? 5 : 3, color);
   const anchor = { x: point.x, y: point.y + (isSelected ? 21 : 15) };
-  drawLabel(context, site.name, anchor, isSelected ? COLORS.text : COLORS.muted);
+  const label = { text: site.name, anchor, color: isSelected ? COLORS.text : COLORS.muted };
+  frame.labels.push({ ...label, rank: isSelected ? 0 : 2 });
 }
 
 /**
@@ -105,8 +113,6 @@ function drawSite(frame, site) {
 function drawReplicaGroup(frame, cell, point) {
   const { context, model } = frame;
   const previous = model.handoffs.findLast((handoff) => handoff.cell === cell.cell)?.previousOwner;
-  /** @type {Point[]} */
-  const labelledPoints = [];
   const satellites = [cell.owner ?? [], previous ?? [], cell.voters, cell.learners].flat();
   for (const satellite of new Set(satellites)) {
     const end = projectSatellite(frame, satellite, point.x);
@@ -120,15 +126,11 @@ function drawReplicaGroup(frame, cell, point) {
       drawLine(context, [point, end], color, { opacity: 0.7, isDashed: true });
     }
     drawDot(context, end, role === "owner" ? 6 : 4, color);
-    if (labelledPoints.some(({ x, y }) => Math.abs(x - end.x) < 130 && Math.abs(y - end.y) < 14)) {
-      continue;
-    }
-    labelledPoints.push(end);
     const isPrevious = satellite === previous && role !== "owner";
     const name = role === "failure" ? "unreachable" : isPrevious ? "previous owner" : role;
-    context.textAlign = "right";
-    drawLabel(context, `${name} ${satellite}`, { x: end.x - 14, y: end.y - 8 }, color);
-    context.textAlign = "center";
+    const text = `${name} ${satellite}`;
+    const anchor = { x: end.x - 14 - context.measureText(text).width / 2, y: end.y - 8 };
+    frame.labels.push({ text, anchor, color, rank: 1 });
   }
 }
 

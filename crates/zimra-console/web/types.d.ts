@@ -73,3 +73,6 @@ export interface Point {
   x: number;
   y: number;
 }
+
+/** A text with its centre. */
+export type Label = { text: string; anchor: Point; color: string; rank: number };

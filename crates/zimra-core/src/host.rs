@@ -226,6 +226,24 @@ impl Host for WorkerHost {
         self.find_handle_owner(handle, None)
     }
 
+    fn search_handles(&self, prefix: &str, limit: u32) -> HostFuture<Vec<(String, AccountKey)>> {
+        let (sender, shard_count) =
+            (self.sender.clone(), self.worker.cluster.directory_shard_count);
+        let call = HolderCall::SearchHandles { prefix: prefix.into(), limit };
+        Box::pin(async move {
+            let searches = (0..shard_count).map(async |shard| {
+                match sender
+                    .call_holder(Target::Directory(shard), &call, CallOptions::default())
+                    .await?
+                {
+                    Reply::Handles(entries) => Ok(entries),
+                    _ => Err(Error::from(ErrorCode::Internal)),
+                }
+            });
+            Ok(futures::future::try_join_all(searches).await?.concat())
+        })
+    }
+
     fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()> {
         let worker = self.worker.clone();
         Box::pin(async move { worker.timers.sleep_until(deadline).await })

@@ -19,11 +19,13 @@ use crate::{
 /// The fields of a [`Post`]. They have its encoding, and decode without its three allocations.
 type BorrowedPost<'a> = (
     PostId,
+    Option<api::PostCounts>,
     (AccountId, &'a str, &'a str),
     &'a str,
     Option<PostId>,
     Timestamp,
     Vec<api::Attachment>,
+    Option<PostId>,
 );
 
 /// Converts API values to history values, with the cluster's id cipher.
@@ -82,7 +84,9 @@ impl Translator {
             EventBody::PeerPosition { positions, .. } => {
                 Reply::PositionEvent { conversation, positions }
             }
-            EventBody::CaughtUp => Reply::Done,
+            EventBody::CaughtUp
+            | EventBody::Notification { .. }
+            | EventBody::NotificationsRead { .. } => Reply::Done,
         }
     }
 
@@ -121,10 +125,26 @@ impl Translator {
             PostRequest::SetFollowing { account_id, is_following } => {
                 set_relation(Relation::Follow, account_id, is_following)?
             }
+            PostRequest::FollowWithBackfill { account_id, .. } => {
+                set_relation(Relation::Follow, account_id, true)?
+            }
             PostRequest::SetBlocked { account_id, is_blocked } => {
                 set_relation(Relation::Block, account_id, is_blocked)?
             }
+            PostRequest::Repost { ref text, .. } => Call::Append {
+                stream: StreamKey::Posts(account),
+                key,
+                digest: Digest::new(self.cipher.encrypt_account(account), text.as_bytes()),
+                kind: AppendKind::Reply,
+                attachment: None,
+            },
             PostRequest::ListReplies { .. }
+            | PostRequest::GetPosts { .. }
+            | PostRequest::ListFollowers { .. }
+            | PostRequest::SetLiked { .. }
+            | PostRequest::ListLikes { .. }
+            | PostRequest::ListNotifications { .. }
+            | PostRequest::MarkNotificationsRead { .. }
             | PostRequest::ListFollowing { .. }
             | PostRequest::ListBlocks { .. } => return None,
         })
@@ -295,7 +315,7 @@ impl Translator {
     }
 
     fn translate_post(&self, post: &BorrowedPost<'_>) -> Option<(PostKey, Digest)> {
-        let &(post_id, (author_id, ..), text, ..) = post;
+        let &(post_id, _, (author_id, ..), text, ..) = post;
         Some((self.cipher.decrypt_post(post_id)?, Digest::new(author_id, text.as_bytes())))
     }
 

@@ -54,6 +54,12 @@ pub enum CursorKind {
     InboxPage = 22,
     /// The posts that continue a reader's feed after its oldest entry.
     EvictedPosts = 23,
+    /// The changes of a reader's likes.
+    Likes = 26,
+    /// A reader's notifications.
+    Notifications = 27,
+    /// The accounts that follow a reader.
+    Followers = 28,
 }
 
 /// The cluster's secret permutation between keys and ids.

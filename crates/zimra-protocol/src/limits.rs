@@ -44,6 +44,12 @@ pub const MAX_GROUP_MEMBERS: usize = 1024;
 pub const MAX_GROUP_JOINS: usize = 256;
 /// The accounts that one account follows, and those that it blocks.
 pub const MAX_FOLLOWED_ACCOUNTS: usize = 10_000;
+/// The accounts that one post notifies by their handles.
+pub const MAX_MENTIONS: usize = 10;
+/// The handles of one lookup.
+pub const MAX_LOOKUP_HANDLES: usize = 100;
+/// The results of one search.
+pub const MAX_SEARCH_RESULTS: u32 = 20;
 /// The entries that a feed holds.
 pub const MAX_FEED_ENTRIES: usize = 200;
 /// A file.

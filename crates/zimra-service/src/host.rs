@@ -145,6 +145,13 @@ pub trait Host {
         handle: &str,
     ) -> LocalBoxFuture<'static, Result<Option<AccountKey>, Error>>;
 
+    /// Returns from each directory shard its first `limit` handles that start with `prefix`, with their owners.
+    fn search_handles(
+        &self,
+        prefix: &str,
+        limit: u32,
+    ) -> LocalBoxFuture<'static, Result<Vec<(String, AccountKey)>, Error>>;
+
     /// Resolves at `deadline`, or in the next turn if that has passed.
     fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()>;
 

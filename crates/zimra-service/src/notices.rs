@@ -5,6 +5,7 @@ use zimra_protocol::{AccountKey, CellId};
 use zimra_social::CellState;
 use zimra_social::messaging::is_notice_merged;
 use zimra_social::outbox::{Notice, Topic, Versions};
+use zimra_social::publishing::Notice::Counts;
 use zimra_social::recovery::RecoveryNotice;
 
 use crate::outbox::{Attachment, Envelope, EnvelopeHandler, Retry, Urgency};
@@ -83,6 +84,9 @@ impl EnvelopeHandler for NoticeDispatcher {
                 Some(Attachment::Shared) => records,
                 None => None,
             };
+            if let Notice::Publishing(Counts(author, counts)) = notice {
+                publishing::accept_counts(service, *author, counts, destinations);
+            }
             for &cell in destinations {
                 let notice = match records {
                     Some(records) => messaging::complete_notice(cell, notice.clone(), records),
@@ -106,6 +110,6 @@ impl EnvelopeHandler for NoticeDispatcher {
     }
 
     fn is_redundant(&self, state: &CellState, notice: &Notice) -> bool {
-        is_notice_merged(state, notice)
+        matches!(notice, Notice::Publishing(Counts(..))) || is_notice_merged(state, notice)
     }
 }

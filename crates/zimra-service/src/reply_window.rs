@@ -396,6 +396,8 @@ fn count_reply_items(operation: &Operation) -> Option<u32> {
             *limit
         }
         Operation::Post(ListPosts { page, .. } | ListReplies { page, .. }) => page.limit,
+        Operation::Post(PostRequest::ListNotifications { page }) => page.limit,
+        Operation::Post(PostRequest::GetPosts { post_ids }) => post_ids.len() as u32,
         Operation::Account(_) => return None,
         _ if operation.is_write() => return None,
         // The longest of the others is a group with all its members.

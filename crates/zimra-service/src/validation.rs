@@ -24,6 +24,16 @@ pub(crate) fn check_size(field: &'static str, text: &str, max_bytes: usize) -> R
     Err(Error::new(ErrorCode::TooLarge, detail).with_field(field))
 }
 
+/// Fails if the list in `field` has more than `max_count` items.
+pub(crate) fn check_item_count(
+    field: &'static str,
+    count: usize,
+    max_count: usize,
+) -> Result<(), Error> {
+    let detail = || format!("{field} must have at most {max_count} items, but has {count}");
+    (count <= max_count).then_some(()).ok_or_else(|| create_field_error(field, detail()))
+}
+
 /// Returns the number of items of a page.
 pub(crate) fn check_limit(limit: u32) -> Result<usize, Error> {
     if (1..=MAX_PAGE_ITEMS).contains(&limit) {

@@ -6,8 +6,8 @@ use zimra_protocol::import::{ImportBatch, ImportedAccount, ImportedConversation}
 use zimra_protocol::{ConversationKey, Error, Timestamp, codec};
 
 use crate::{
-    AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, media, messaging,
-    outbox, publishing, push, recovery, streams,
+    AdvanceClock, KeyedWrite, RecordedWrite, SetRules, TypedRequest, accounts, engagement, media,
+    messaging, outbox, publishing, push, recovery, streams,
 };
 
 /// An entry of a cell's log.
@@ -32,6 +32,7 @@ pub enum Command {
     NoOperation,
     Media(media::Command),
     Push(push::Command),
+    Engagement(engagement::Command),
 }
 
 impl Command {
@@ -94,6 +95,7 @@ pub enum Outcome {
     Recovery(recovery::Outcome),
     Media(media::Outcome),
     Push(push::Outcome),
+    Engagement(engagement::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.

@@ -46,5 +46,8 @@ fn payloads_match_their_golden_file() {
         .add_type::<Vec<Attachment<MediaKey>>>("post_attachments")
         .add_type::<PreviewFields<Record>>("preview")
         .add_type::<MessagePart>("message_part")
+        .add_type::<crate::engagement::Contribution>("contribution")
+        .add_type::<crate::engagement::StoredCounts>("counts")
+        .add_type::<crate::engagement::StoredNotification>("notification")
         .assert_file("golden/payloads.txt");
 }

@@ -1,7 +1,7 @@
 //! The deterministic state machine of one cell. It knows nothing of satellites and does no I/O.
 //!
 //! - [`CellState`] applies a [`Command`] and returns an [`Outcome`] for the proposer and
-//!   [`Effects`] for the holder. [`accounts`], [`messaging`], [`publishing`] and [`media`] hold the rules.
+//!   [`Effects`] for the holder. [`accounts`], [`messaging`], [`publishing`], [`engagement`] and [`media`] hold the rules.
 //! - [`streams`] stores the numbered records of conversations, posts and reply lists.
 //! - [`outbox`] records what other cells have yet to learn.
 //! - [`CellClock`] is the only time by which stored state expires.
@@ -14,6 +14,7 @@ mod clock;
 mod command;
 #[cfg(feature = "defects")]
 pub mod defects;
+pub mod engagement;
 #[cfg(test)]
 mod golden_tests;
 mod keyed_write;

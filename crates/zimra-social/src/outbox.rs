@@ -34,12 +34,15 @@ pub enum Topic {
 
 impl Topic {
     /// Returns whether an unsettled entry has a cost besides its repetition after a failover. Other
-    /// cells must remember such a deletion, and the retry of such a reply searches an archive.
+    /// cells must remember such a deletion, the retry of such a reply searches an archive, and the next
+    /// batch of activity waits for such a batch.
     pub fn is_settlement_awaited(self) -> bool {
         matches!(
             self,
             Self::Messaging(messaging::Topic::Deletion(..))
-                | Self::Publishing(publishing::Topic::Reply(_))
+                | Self::Publishing(
+                    publishing::Topic::Reply(_) | publishing::Topic::Activity { .. }
+                )
         )
     }
 

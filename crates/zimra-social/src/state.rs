@@ -7,6 +7,7 @@ use zimra_protocol::{CellId, Error, ErrorCode, GroupId, StateMachine};
 use crate::accounts::{self, AccountLimit, Accounts, Erasures, SignInLimits, TokenBucket};
 use crate::checkpoint::{self, checkpoint_fields};
 use crate::command::SendTarget;
+use crate::engagement::{self, Engagement};
 use crate::media::{self, MediaState};
 use crate::messaging::{self, Messaging, SendIntents};
 use crate::outbox::{self, DeliveryClass, Outbox};
@@ -62,6 +63,8 @@ pub struct CellState {
     pub media: MediaState,
     /// The push subscriptions of sessions.
     pub push: Subscriptions,
+    /// Likes, the counts of posts, and notifications.
+    pub engagement: Engagement,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -97,7 +100,7 @@ checkpoint_fields!(CellState {
     messaging.inboxes.unused_rows,
     messaging.unsettled_records,
     messaging.peer_revisions,
-    follow_histories,
+    follow_histories.by_account,
     unfinished_sign_ups,
     saved_buckets,
     announcements,
@@ -118,6 +121,8 @@ checkpoint_fields!(CellState {
     messaging.annotation_reaches,
     messaging.positions,
     push,
+    engagement,
+    follow_histories.backfills,
 });
 
 impl CellState {
@@ -143,6 +148,7 @@ impl CellState {
             post_recounts: Table::default(),
             media: MediaState::default(),
             push: Subscriptions::default(),
+            engagement: Engagement::default(),
         }
     }
 
@@ -204,13 +210,19 @@ impl CellState {
                 messaging::apply_command(self, command, effects).map(Outcome::Messaging)
             }
             Command::Publishing(command) => {
-                publishing::apply_command(self, command).map(Outcome::Publishing)
+                publishing::apply_command(self, command, effects).map(Outcome::Publishing)
             }
             Command::Streams(command) => {
                 Ok(Outcome::Streams(messaging::apply_stream_command(self, command)))
             }
             Command::Outbox(command) => {
-                Ok(Outcome::Outbox(outbox::apply_command(self, command, effects)))
+                let batches = engagement::list_settled_batches(self, &command);
+                let outcome = outbox::apply_command(self, command, effects);
+                engagement::finish_batches(self, batches);
+                Ok(Outcome::Outbox(outcome))
+            }
+            Command::Engagement(command) => {
+                engagement::apply_command(self, command, effects).map(Outcome::Engagement)
             }
             Command::ImportV1(batch) => {
                 self.dispatch_command(Command::Import(batch.into()), effects)

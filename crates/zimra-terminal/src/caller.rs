@@ -21,12 +21,14 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(4);
 const PASSWORD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The sender of a request that has a well-formed token. Satellites verify the token.
+#[derive(Clone)]
 pub(crate) struct Caller {
     anonymous: AnonymousCaller,
     token: Token,
 }
 
 /// The sender of a request that needs no token.
+#[derive(Clone)]
 pub(crate) struct AnonymousCaller {
     pub(crate) client: Client,
     idempotency_key: Option<IdempotencyKey>,

@@ -14,7 +14,7 @@ use crate::problem::{self, Problem};
 #[openapi(
     info(title = "Zimra", description = "The HTTP API of a Zimra terminal."),
     security(("token" = [])),
-    components(schemas(Problem, Cursor, GapEvent, PeerPositionEvent, ReadEvent, ConversationEvent))
+    components(schemas(Problem, Cursor, crate::routes::NotificationEvent, GapEvent, PeerPositionEvent, ReadEvent, ConversationEvent))
 )]
 pub(crate) struct BaseDocument;
 

@@ -79,6 +79,7 @@ export async function callApi(method, path, body, options = {}) {
 			throw new ApiError({status: 503, code: "network"});
 		}
 		if (error.isSuspension) connectivityChanged.emit("suspended");
+		else if (!error.isRetryable) connectivityChanged.emit("online");
 		throw error;
 	} finally {
 		clearTimeout(idleTimer);

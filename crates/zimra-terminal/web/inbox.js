@@ -72,7 +72,7 @@ export async function loadOlderConversations() {
  * @returns {Promise<SyncList<Conversation>>}
  */
 async function loadPage(query) {
-	const page = await loadResource(`/conversations?allow_unresolved=true${query}`);
+	const page = await loadResource(`/conversations?allow_unresolved=true&expand=true${query}`);
 	for (const conversation of page.items) {
 		const id = conversation.conversation_id;
 		if (!activityRanks.has(id)) activityRanks.set(id, -activityRanks.size);

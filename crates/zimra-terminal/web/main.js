@@ -1,8 +1,9 @@
 // Starts the web client, and shows the screen that the URL's fragment names.
 
-import {ApiError, connectivityChanged, loadResource} from "./api.js";
+import {ApiError, connectivityChanged, getResource, loadResource} from "./api.js";
 import {getElement, getScreenUrl, showToast} from "./dom.js";
 import {conversations, followEvents, inboxChanged, loadOlderConversations} from "./inbox.js";
+import {followNotifications, notificationsLoaded} from "./notifications.js";
 import {
 	getConversationId,
 	listRefusedMessages,
@@ -11,18 +12,22 @@ import {
 	resumeOutbox,
 } from "./outbox.js";
 import {reportDeliveries} from "./positions.js";
-import {keepScrollPosition} from "./scroll.js";
+import {keepScrollPosition, recordVisit} from "./scroll.js";
 import {credentials, replaceCredentials, sessionSignal} from "./session.js";
 import {handleRevocation, sendRevocations} from "./sign-out.js";
 import {findView, loadView, preloadViews} from "./view-loader.js";
 import {renderList} from "./views/components.js";
 import {renderSignIn} from "./views/sign-in.js";
 
+const PROBE_DELAY_MS = 5000;
+
+let probeTimer = 0;
 let screenController = new AbortController();
 
 function showScreen() {
 	screenController.abort();
 	screenController = new AbortController();
+	recordVisit(getScreenUrl());
 	// The pattern keeps a crafted link from steering an API call to another path.
 	const [, name = "feed", id = ""] = location.hash.match(/^#\/([\w-]+)(?:\/([\w-]+))?$/) ?? [];
 	const [{signal}, renderView] = [screenController, findView(name)];
@@ -60,6 +65,10 @@ function registerServiceWorker() {
 function showConnectivity(connectivity) {
 	getElement("offline-banner").hidden = connectivity !== "offline";
 	getElement("suspension-banner").hidden = connectivity !== "suspended";
+	clearTimeout(probeTimer);
+	// A screen may make no further request, which would leave the banner.
+	const sendProbe = () => getResource("/accounts/me").catch(() => {});
+	if (connectivity === "offline") probeTimer = setTimeout(sendProbe, PROBE_DELAY_MS);
 }
 
 /** Counts the conversations that have an unread or a refused message. */
@@ -102,6 +111,10 @@ if (credentials) {
 	showScreen();
 	reportDeliveries();
 	followEvents();
+	notificationsLoaded.addListener(({unread_count}) => {
+		getElement("notification-count").textContent = String(unread_count || "");
+	}, sessionSignal);
+	followNotifications();
 	loadOlderConversations();
 	refreshAccountId(credentials);
 	resumeOutbox();

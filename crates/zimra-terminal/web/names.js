@@ -24,7 +24,9 @@ export function getDisplayName(account) {
  */
 export function getMemberName(conversationId, accountId) {
 	if (isOwnAccount(accountId)) return "You";
-	const members = conversations.get(conversationId)?.members;
+	const {members, last_message} = conversations.get(conversationId) ?? {};
+	if (last_message?.sender?.account_id === accountId)
+		namesByAccountId.set(accountId, getDisplayName(last_message.sender));
 	const member = members?.find(({account_id}) => account_id === accountId);
 	if (member) return getDisplayName(member);
 	if (!namesByAccountId.has(accountId)) loadName(accountId);

@@ -5,9 +5,24 @@
 import {getElement} from "./dom.js";
 
 const MAX_POSITION_COUNT = 100;
+/** How far items that arrived meanwhile may have moved the saved one. A feed has no more. */
+const MAX_NEW_ITEM_COUNT = 200;
 
 /** @type {Map<string, ScrollPosition>} */
 const positionsByUrl = new Map();
+/** @type {string[]} The screens that have led to the current one, which is the last. */
+const visitedUrls = [];
+
+/** @param {string} url */
+export function recordVisit(url) {
+	if (visitedUrls.at(-2) === url) visitedUrls.pop();
+	else if (visitedUrls.at(-1) !== url) visitedUrls.push(url);
+	if (visitedUrls.length > MAX_POSITION_COUNT) visitedUrls.shift();
+}
+
+export function getPreviousUrl() {
+	return visitedUrls.at(-2) ?? "#/feed";
+}
 
 /**
  * Restores the position of the screen that was just shown, and saves it when `signal` aborts.
@@ -47,7 +62,8 @@ function restorePosition(url, area, signal) {
 		if (item) area.scrollTop += getTopPx(item) - position.topPx;
 		if (item && Math.abs(getTopPx(item) - position.topPx) < 1) return observer.disconnect();
 		const moreButton = /** @type {HTMLElement?} */ (area.querySelector(".more:not([hidden])"));
-		if (area.querySelectorAll("[id]").length <= position.itemCount) moreButton?.click();
+		const maxCount = position.itemCount + MAX_NEW_ITEM_COUNT;
+		if (area.querySelectorAll("[id]").length <= maxCount) moreButton?.click();
 	});
 	observer.observe(area, {childList: true, subtree: true, attributeFilter: ["disabled"]});
 	signal.addEventListener("abort", () => observer.disconnect());

@@ -49,8 +49,34 @@ interface Post {
 	author: Account;
 	text: string;
 	reply_to: string | null;
+	repost_of?: string;
+	parent?: ReferencedPost;
+	original?: ReferencedPost;
+	counts?: PostCounts;
 	attachments?: Attachment[];
 	created_at: string;
+}
+
+type ReferencedPost = Omit<Post, "reply_to"> & {is_truncated: boolean};
+
+type PostCounts = {like_count: number; repost_count: number; reply_count: number; version: number};
+
+type LikeChange = {post_id: string; liked: boolean; created_at: string};
+
+interface NotificationItem {
+	sequence: number;
+	kind: "reply" | "mention" | "follow" | "like" | "repost";
+	actor: Account;
+	actor_count: number;
+	post_id: string | null;
+	post?: Post;
+	created_at: string;
+}
+
+interface NotificationList extends List<NotificationItem> {
+	last_sequence: number;
+	read_sequence: number;
+	unread_count: number;
 }
 
 interface Media {
@@ -117,6 +143,7 @@ interface Message {
 		| "reaction"
 		| "deleted_annotation";
 	sender_id: string;
+	sender?: Account;
 	text: string | null;
 	created_at: string;
 	idempotency_key?: string;
@@ -137,7 +164,13 @@ interface OutboxEntry {
 	/** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
 	position?: number;
 	path: string;
-	body: {text: string; reply_to?: string; reply_to_sequence?: number; read_sequence?: number};
+	body: {
+		text: string;
+		reply_to?: string;
+		repost_of?: string;
+		reply_to_sequence?: number;
+		read_sequence?: number;
+	};
 	files?: StoredFile[];
 
 	/** The key that replaces `key` if the user's retry proves that `key` stored nothing. */
@@ -268,6 +301,14 @@ type AppendPage = <T>(
 	renderItem: (item: T) => Node,
 	signal: AbortSignal,
 ) => Promise<void>;
+
+type AppendItems = <T>(
+	list: HTMLElement,
+	path: string,
+	renderItem: (item: T) => Node,
+	signal: AbortSignal,
+	page: List<T>,
+) => void;
 
 type LoadPosts = (path: string, minCount: number, signal: AbortSignal) => Promise<Feed | undefined>;
 

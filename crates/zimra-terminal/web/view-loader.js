@@ -12,7 +12,9 @@ const IMPORTS = new Map([
 	["chat", async () => (await import("./views/chat.js")).renderChat],
 	["new-chat", async () => (await import("./views/group.js")).renderNewChat],
 	["members", async () => (await import("./views/group.js")).renderMembers],
+	["notifications", async () => (await import("./views/notifications.js")).renderNotifications],
 	["people", async () => (await import("./views/people.js")).renderPeople],
+	["followers", async () => (await import("./views/people.js")).renderFollowers],
 	["profile", async () => (await import("./views/profile.js")).renderProfile],
 	["settings", async () => (await import("./views/settings.js")).renderSettings],
 ]);

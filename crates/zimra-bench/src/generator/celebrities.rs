@@ -7,12 +7,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use zimra_protocol::api::{Operation, PostRequest, Response, SyncPosition};
+use zimra_protocol::api::{Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::limits::{MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
-use zimra_protocol::{AccountKey, ErrorCode, PostId, Timestamp};
+use zimra_protocol::{AccountKey, Error, ErrorCode, PostId, Timestamp};
 
 use super::Terminal;
 use super::device::{Device, Label};
+use super::likes;
 use super::writes::WriteSteps;
 use crate::clock;
 use crate::population::AccountBlock;
@@ -66,38 +67,54 @@ pub(super) fn start_posts(terminal: &Rc<Terminal>, celebrity_index: usize) {
     terminal.connect();
     let device = Device::new(terminal, get_author(terminal, celebrity_index));
     for post in list_posts(terminal, celebrity_index) {
-        terminal.generator.tasks.spawn_local(publish_post(device.clone(), post));
+        terminal.generator.tasks.spawn_local(publish_post(device.clone(), celebrity_index, post));
     }
 }
 
 /// Repeats the request after a retry signal, for as long as the followers poll.
-async fn publish_post(author: Device, post: TimedPost) {
+async fn publish_post(author: Device, celebrity_index: usize, post: TimedPost) {
     let size = author.get_generator().population.parameters.post_bytes;
     let text = generate_text(size, &mut author.terminal.create_rng(post.label.kind));
     let mut text = post.format_prefix() + &text;
     text.truncate(MAX_TEXT_BYTES);
-    let mut label = Label { kind: SampleKind::Post, ..post.label };
+    let label = Label { kind: SampleKind::Post, ..post.label };
     clock::sleep_until(label.scheduled_at).await;
     let request = author.create_request(
         PostRequest::CreatePost { text, reply_to: None, attachments: Vec::new() }.into(),
     );
-    while let Err(error) = author.execute_request(Some(label), request.clone()).await
-        && error.code.is_retryable()
-        && !post.has_timed_out()
+    if let Ok(Response::Post(body, _)) = repeat_request(&author, label, request).await
+        && let Ok(body) = body.decode()
     {
-        tokio::time::sleep(POLL_INTERVAL + Duration::from_millis(error.retry_after_ms.into()))
-            .await;
-        label = label.to_follow_up();
+        likes::check_like_count(&author, celebrity_index, body.post_id).await;
+    }
+}
+
+/// Repeats `request` after each retry signal, until `POLL_TIMEOUT` after its scheduled time.
+pub(super) async fn repeat_request(
+    device: &Device,
+    mut label: Label,
+    request: Request,
+) -> Result<Response, Error> {
+    let deadline = label.scheduled_at + POLL_TIMEOUT;
+    loop {
+        match device.execute_request(Some(label), request.clone()).await {
+            Err(error) if error.code.is_retryable() && clock::get_time() <= deadline => {
+                let delay = Duration::from_millis(error.retry_after_ms.into());
+                tokio::time::sleep(POLL_INTERVAL + delay).await;
+                label = label.to_follow_up();
+            }
+            result => return result,
+        }
     }
 }
 
 /// Starts the polling followers of `block`. When a post has reached the last of them, the first
-/// `reply_count` followers reply to it.
+/// `reply_count` followers reply to it, and the first `like_count` start to like it.
 pub(super) fn start_probes(
     terminal: &Rc<Terminal>,
     celebrity_index: usize,
     block: &AccountBlock,
-    reply_count: u32,
+    [reply_count, like_count]: [u32; 2],
 ) {
     terminal.connect();
     for post in list_posts(terminal, celebrity_index) {
@@ -106,6 +123,7 @@ pub(super) fn start_probes(
         let probes: Vec<_> =
             probes.map(|it| create_follower_device(terminal, celebrity_index, it)).collect();
         let repliers = block.list_accounts().take(reply_count as usize);
+        let likers = Vec::from_iter(block.list_accounts().take(like_count as usize));
         let tasks = &terminal.generator.tasks;
         let terminal = terminal.clone();
         tasks.spawn_local(async move {
@@ -115,6 +133,7 @@ pub(super) fn start_probes(
             for replier in repliers {
                 start_reply(Device::new(&terminal, replier), post, post_id, clock::get_time());
             }
+            likes::run_likes(&terminal, celebrity_index, post_id, likers).await;
         });
     }
 }

@@ -9,6 +9,7 @@ mod assignment;
 mod celebrities;
 mod device;
 mod files;
+mod likes;
 mod processes;
 mod reactor;
 mod read_back;

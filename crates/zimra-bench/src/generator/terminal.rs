@@ -127,8 +127,8 @@ impl Terminal {
             Workload::Celebrity { celebrity_index } => {
                 celebrities::start_posts(&self, celebrity_index)
             }
-            Workload::Followers { celebrity_index, ref block, reply_count } => {
-                celebrities::start_probes(&self, celebrity_index, block, reply_count);
+            Workload::Followers { celebrity_index, ref block, reply_count, like_count } => {
+                celebrities::start_probes(&self, celebrity_index, block, [reply_count, like_count]);
             }
             Workload::SignIns { phase_index } => {
                 tasks.spawn_local(sign_ins::run_sign_ins(self.clone(), phase_index));

@@ -24,6 +24,7 @@ pub(super) enum Workload {
         celebrity_index: usize,
         block: AccountBlock,
         reply_count: u32,
+        like_count: u32,
     },
     SignIns {
         phase_index: usize,
@@ -72,9 +73,14 @@ pub(super) fn list_terminals(
         terminals.push((celebrity.author.cell, Workload::Celebrity { celebrity_index }));
         let reply_count = scenario.population.celebrities[celebrity_index].reply_count;
         let reply_counts = population::split_evenly(reply_count, celebrity.followers.len());
-        for (block, reply_count) in celebrity.followers.iter().cloned().zip(reply_counts) {
-            terminals
-                .push((block.cell, Workload::Followers { celebrity_index, block, reply_count }));
+        let like_count = scenario.population.celebrities[celebrity_index].like_count;
+        let counts =
+            reply_counts.zip(population::split_evenly(like_count, celebrity.followers.len()));
+        for (block, (reply_count, like_count)) in celebrity.followers.iter().cloned().zip(counts) {
+            terminals.push((
+                block.cell,
+                Workload::Followers { celebrity_index, block, reply_count, like_count },
+            ));
         }
     }
     for (phase_index, phase) in scenario.load.phases.iter().enumerate() {

@@ -46,6 +46,7 @@ fn list_classes(kind: SampleKind) -> &'static [&'static str] {
         SampleKind::FirstLoad => &["first_load"],
         SampleKind::HistoryPage => &["history_page"],
         SampleKind::RelationChange => &["relation_change"],
+        SampleKind::Like => &["like"],
         SampleKind::BulkSend
         | SampleKind::QueuedWrite
         | SampleKind::SignIn

@@ -68,6 +68,8 @@ async fn measure_profiles_and_relations(fixture: &Fixture, timer: &mut RouteTime
     for account_id in [None, Some(followed_id)] {
         timer.measure_read(user, GetProfile { account_id }, None).await?;
     }
+    let lookup = GetAccounts { account_ids: vec![followed_id], handles: Vec::new() };
+    timer.measure_read(user, lookup, 1).await?;
     let update_profile = async || {
         let [display_name, bio] = [NAME_BYTES; 2].map(generate_text).map(Some);
         Ok(UpdateProfile { display_name, bio })
@@ -107,7 +109,19 @@ async fn measure_posts(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> 
     let delete_post = async || {
         Ok(DeletePost { post_id: user.create_post(create_text(), None, None).await?.value.post_id })
     };
-    timer.measure_write(user, delete_post).await
+    timer.measure_write(user, delete_post).await?;
+    timer.measure_read(user, GetPosts { post_ids: vec![post_id] }, 1).await?;
+    timer.measure_write(user, async || Ok(Repost { post_id, text: create_text() })).await?;
+    for is_liked in [true, false] {
+        let set_liked = async || {
+            user.set_liked(post_id, !is_liked).await?;
+            Ok(SetLiked { post_id, is_liked })
+        };
+        timer.measure_write(user, set_liked).await?;
+    }
+    timer.measure_read(user, ListLikes { page }, None).await?;
+    timer.measure_read(user, ListNotifications { page }, None).await?;
+    timer.measure_write(user, async || Ok(MarkNotificationsRead { sequence: 0 })).await
 }
 
 async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> {

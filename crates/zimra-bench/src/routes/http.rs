@@ -75,6 +75,14 @@ impl HttpRequest {
         Self { method, template: template.to_owned(), path, body: Value::Null }
     }
 
+    fn from_ids(template: &str, ids: &[impl ToString]) -> Self {
+        Self::new(
+            "GET",
+            template,
+            &[&Vec::from_iter(ids.iter().map(ToString::to_string)).join(",")],
+        )
+    }
+
     fn from_position(path: &str, position: SyncPosition, limit: u32) -> Self {
         let (query, cursor) = match position {
             SyncPosition::Newest => ("", String::new()),
@@ -120,6 +128,10 @@ impl From<&AccountRequest> for HttpRequest {
             GetPushStatus => Self::new("GET", "/push", &[]),
             // The benchmark's cluster permits no push service.
             SetPushSubscription { .. } => Self::new("DELETE", "/push", &[]),
+            GetAccounts { account_ids, .. } => Self::from_ids("/accounts?ids=*", account_ids),
+            SearchAccounts { prefix, limit } => {
+                Self::new("GET", "/accounts/search?prefix=*&limit=*", &[prefix, limit])
+            }
             ListSessions => Self::new("GET", "/sessions", &[]),
             RevokeSession { session_id } => Self::new("DELETE", "/sessions/*", &[session_id]),
             GetProfile { account_id: None } => Self::new("GET", "/accounts/me", &[]),
@@ -162,6 +174,23 @@ impl From<&PostRequest> for HttpRequest {
             SetBlocked { account_id, is_blocked } => {
                 Self::new(select_method(*is_blocked), "/blocks/*", &[account_id])
             }
+            Repost { post_id, text } => Self::new("POST", "/posts?repost", &[])
+                .with_body(json!({"text": text, "repost_of": post_id.to_string()})),
+            GetPosts { post_ids } => Self::from_ids("/posts?ids=*", post_ids),
+            SetLiked { post_id, is_liked } => {
+                Self::new(select_method(*is_liked), "/posts/*/like", &[post_id])
+            }
+            ListLikes { page } => Self::new("GET", "/likes?limit=*", &[&page.limit]),
+            ListNotifications { page } => {
+                Self::new("GET", "/notifications?limit=*", &[&page.limit])
+            }
+            MarkNotificationsRead { sequence } => Self::new("PUT", "/notifications/read", &[])
+                .with_body(json!({"sequence": sequence})),
+            FollowWithBackfill { account_id, backfill_count } => {
+                Self::new("PUT", "/following/*", &[account_id])
+                    .with_body(json!({"backfill_count": backfill_count}))
+            }
+            ListFollowers { page } => Self::new("GET", "/followers?limit=*", &[&page.limit]),
             ListBlocks { page } => Self::new("GET", "/blocks?limit=*", &[&page.limit]),
         }
     }

@@ -103,6 +103,11 @@ pub(crate) struct Celebrity {
     /// The followers who reply to each post as soon as it reaches their cell.
     #[serde(default)]
     pub(crate) reply_count: u32,
+    /// The followers who like each post, evenly over `like_duration_s` from when it reaches their cell.
+    #[serde(default)]
+    pub(crate) like_count: u32,
+    #[serde(default)]
+    pub(crate) like_duration_s: Seconds,
 }
 
 /// A group of dedicated members, all of whom are online throughout the run.

@@ -47,13 +47,15 @@ impl PageLimits {
 /// Returns the session and `limit` of a request for a page. An invalid `limit` is left to be refused.
 fn find_limit(request: &mut Request) -> Option<(SessionId, &mut u32)> {
     use ConversationRequest::{ListConversations, ListMessages};
-    use PostRequest::{GetFeed, ListPosts, ListReplies};
+    use PostRequest::{GetFeed, ListNotifications, ListPosts, ListReplies};
     let limit = match &mut request.operation {
         Operation::Post(GetFeed { limit, .. })
         | Operation::Conversation(ListMessages { limit, .. } | ListConversations { limit, .. }) => {
             limit
         }
-        Operation::Post(ListPosts { page, .. } | ListReplies { page, .. }) => &mut page.limit,
+        Operation::Post(
+            ListPosts { page, .. } | ListReplies { page, .. } | ListNotifications { page },
+        ) => &mut page.limit,
         _ => return None,
     };
     (*limit <= MAX_PAGE_ITEMS).then_some((request.token?.session_id, limit))

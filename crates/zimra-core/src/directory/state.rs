@@ -137,6 +137,18 @@ impl DirectoryState {
         cells.collect()
     }
 
+    /// Returns the first `limit` handles that start with `prefix`, with their owners.
+    pub(crate) fn search_handles(&self, prefix: &str, limit: u32) -> Vec<(String, AccountKey)> {
+        let entries = self.entries.range(DirectoryKey::Handle(prefix.into())..);
+        let matches = entries.map_while(|entry| match entry {
+            (DirectoryKey::Handle(handle), &DirectoryEntry::Account(owner)) => {
+                handle.starts_with(prefix).then(|| (handle.to_string(), owner))
+            }
+            _ => None,
+        });
+        matches.take(limit as usize).collect()
+    }
+
     pub(crate) fn encode_pending_registration() -> Bytes {
         Self::encode_claim(
             &DirectoryKey::Registration,

@@ -101,18 +101,26 @@ impl Handlers {
                 .await
                 .map(Reply::Directory),
             (Target::Directory(shard), HolderCall::ListCells) => {
-                self.list_cells(GroupId::Directory(shard)).map(Reply::Cells)
+                self.read_directory(shard, |state| Reply::Cells(state.list_cells()))
+            }
+            (Target::Directory(shard), HolderCall::SearchHandles { prefix, limit }) => {
+                self.read_directory(shard, |it| Reply::Handles(it.search_handles(prefix, *limit)))
             }
             _ => Err(ErrorCode::Internal.into()),
         }
     }
 
-    fn list_cells(&self, group: GroupId) -> Result<Vec<GroupId>, Error> {
+    fn read_directory(
+        &self,
+        shard: u16,
+        read: impl FnOnce(&crate::directory::DirectoryState) -> Reply,
+    ) -> Result<Reply, Error> {
+        let group = GroupId::Directory(shard);
         match self.groups.engine.borrow().read_state(self.worker.get_time().monotonic, group) {
             Some(GroupState::Directory(state)) if state.is_registration_pending() => {
                 Err(ErrorCode::Unavailable.into())
             }
-            Some(GroupState::Directory(state)) => Ok(state.list_cells()),
+            Some(GroupState::Directory(state)) => Ok(read(state)),
             _ => Err(ErrorCode::NotHolder.into()),
         }
     }

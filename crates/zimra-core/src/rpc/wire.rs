@@ -211,6 +211,10 @@ pub(crate) enum HolderCall {
     CreateCell,
     /// Returns the cells of a directory shard.
     ListCells,
+    SearchHandles {
+        prefix: Box<str>,
+        limit: u32,
+    },
 }
 
 impl HolderCall {
@@ -228,7 +232,9 @@ impl HolderCall {
                 may_write_after_refusal: call.may_write_after_refusal(),
                 ..CallTraits::default()
             },
-            Self::Directory(_) | Self::ListCells => CallTraits::default(),
+            Self::Directory(_) | Self::ListCells | Self::SearchHandles { .. } => {
+                CallTraits::default()
+            }
             Self::CreateCell => CallTraits { creates_cell: true, ..CallTraits::default() },
         }
     }
@@ -266,4 +272,5 @@ pub(crate) enum Reply {
     CellCreated,
     Worker(WorkerReply),
     Cells(Vec<GroupId>),
+    Handles(Vec<(String, zimra_protocol::AccountKey)>),
 }

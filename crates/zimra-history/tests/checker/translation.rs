@@ -46,6 +46,8 @@ fn feed_page_yields_the_key_author_and_text_of_each_post() {
     let (account_id, post_id) = (cipher.encrypt_account(BOB), cipher.encrypt_post(key));
     let author = AccountSummary { account_id, handle: "bob".into(), display_name: "Bob".into() };
     let post = Post {
+        counts: None,
+        repost_of: None,
         attachments: Vec::new(),
         post_id,
         author,

@@ -35,6 +35,10 @@ pub enum AccountRequest {
     ChangePassword { current_password: Password, password: Password },
     /// Deletes the caller's account for good. Returns `Done`, also for a repeat by the same session.
     DeleteAccount { password: Password },
+    /// Returns the visible `Accounts` with these ids and then with these handles, in order.
+    GetAccounts { account_ids: Vec<AccountId>, handles: Vec<String> },
+    /// Returns the visible `Accounts` whose handles start with `prefix`, by handle.
+    SearchAccounts { prefix: String, limit: u32 },
     /// Returns the caller's `Settings`.
     GetSettings,
     /// Changes the given settings. Returns all `Settings`.
@@ -43,7 +47,7 @@ pub enum AccountRequest {
 
 declare_writes! {
     AccountRequest {
-        reads: GetPushStatus, GetSettings, ListSessions, GetProfile, LookUpHandle;
+        reads: GetPushStatus, GetSettings, ListSessions, GetProfile, LookUpHandle, GetAccounts, SearchAccounts;
         SignUp { handle, password: _, latitude, longitude, source: _ } =>
             ([0_u8, 0], handle, latitude, longitude),
         SignIn { handle, password: _, source: _ } => ([0_u8, 1], handle),

@@ -334,6 +334,10 @@ pub enum EventBody {
     CaughtUp,
     /// The other member of a direct conversation has received or read more of it.
     PeerPosition { conversation_id: ConversationId, positions: PeerPositions },
+    /// The account has the notification `sequence`.
+    Notification { sequence: u64 },
+    /// The account has read its notifications up to `sequence`, on any of its devices.
+    NotificationsRead { sequence: u64 },
 }
 
 impl EventBody {
@@ -345,7 +349,7 @@ impl EventBody {
             | Self::Conversation { conversation_id, .. }
             | Self::Gap { conversation_id, .. }
             | Self::PeerPosition { conversation_id, .. } => Some(conversation_id),
-            Self::CaughtUp => None,
+            Self::CaughtUp | Self::Notification { .. } | Self::NotificationsRead { .. } => None,
         }
     }
 }

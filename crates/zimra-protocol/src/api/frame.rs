@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
-    FeedPage, FileBytes, Media, MediaRequest, Message, Page, Post, PostRequest, Profile,
-    PushStatus, Receipt, SessionInfo, Settings, SyncPage, Upload,
+    FeedPage, FileBytes, LikeChange, Media, MediaRequest, Message, NotificationPage, Page, Post,
+    PostRequest, Profile, PushStatus, Receipt, SessionInfo, Settings, SyncPage, Upload,
 };
 use crate::codec::Encoded;
 use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
@@ -185,6 +185,8 @@ pub enum Response {
         has_more: bool,
     },
     Push(PushStatus),
+    Likes(Page<LikeChange>),
+    Notifications(Box<NotificationPage>),
     Upload(Upload),
     MediaPart(Media, FileBytes),
 }

@@ -6,6 +6,7 @@
 mod account;
 mod content;
 mod conversation;
+mod engagement;
 mod frame;
 mod media;
 mod post;
@@ -22,6 +23,7 @@ pub use conversation::{
     MessageContent, MessageDetails, MessageRange, PeerPositions, PositionUpdate, Reaction, Role,
     SendOptions,
 };
+pub use engagement::{LikeChange, Notification, NotificationKind, NotificationPage, PostCounts};
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
 pub use media::{
     Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,

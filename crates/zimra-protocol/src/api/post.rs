@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
-use super::{AccountSummary, Attachment, PageQuery, SyncPosition};
+use super::{AccountSummary, Attachment, PageQuery, PostCounts, SyncPosition};
 use crate::codec::{DecodeError, Encoded};
 use crate::hash::AddedField;
 use crate::{AccountId, Cursor, MediaId, PostId, Timestamp};
@@ -26,23 +26,44 @@ pub enum PostRequest {
     ListPosts { account_id: Option<AccountId>, page: PageQuery },
     /// Follows or unfollows an account. Returns `Done`.
     SetFollowing { account_id: AccountId, is_following: bool },
+    /// Follows an account, with only `backfill_count` of its latest posts, up to 20. Returns `Done`.
+    FollowWithBackfill { account_id: AccountId, backfill_count: u32 },
+    /// Returns the `Accounts` that follow the caller.
+    ListFollowers { page: PageQuery },
     /// Returns the `Accounts` that the caller follows.
     ListFollowing { page: PageQuery },
     /// Blocks or unblocks an account. Returns `Done`.
     SetBlocked { account_id: AccountId, is_blocked: bool },
     /// Returns the `Accounts` that the caller blocks.
     ListBlocks { page: PageQuery },
+    /// Publishes a post that shows another. Its `text` may be empty. Returns the `Post`.
+    Repost { post_id: PostId, text: String },
+    /// Returns the `Posts` with these ids that the caller may see, in order, from caches if possible.
+    GetPosts { post_ids: Vec<PostId> },
+    /// Likes a post, or removes the like. Returns `Done`.
+    SetLiked { post_id: PostId, is_liked: bool },
+    /// Returns the changes of the caller's `Likes`, newest first.
+    ListLikes { page: PageQuery },
+    /// Returns the caller's `Notifications`.
+    ListNotifications { page: PageQuery },
+    /// Raises the read position of the caller's notifications. Returns `Done`.
+    MarkNotificationsRead { sequence: u64 },
 }
 
 declare_writes! {
     PostRequest {
-        reads: GetFeed, GetPost, ListReplies, ListPosts, ListFollowing, ListBlocks;
+        reads: GetFeed, GetPost, ListReplies, ListPosts, ListFollowing, ListBlocks, GetPosts,
+            ListLikes, ListNotifications, ListFollowers;
         CreatePost { text, reply_to, attachments } => (
             [1_u8, 1],
             text,
             reply_to,
             AddedField("attachments", Some(attachments).filter(|it| !it.is_empty())),
         ),
+        Repost { post_id, text } => ("repost", post_id, text),
+        SetLiked { post_id, is_liked } => ("like", post_id, is_liked),
+        MarkNotificationsRead { sequence } => ("notifications", sequence),
+        FollowWithBackfill { account_id, backfill_count } => ("follow", account_id, backfill_count),
         DeletePost { post_id } => ([1_u8, 3], post_id),
         SetFollowing { account_id, is_following } => ([1_u8, 6], account_id, is_following),
         SetBlocked { account_id, is_blocked } => ([1_u8, 8], account_id, is_blocked),
@@ -54,6 +75,9 @@ declare_writes! {
 pub struct Post {
     /// The post.
     pub post_id: PostId,
+    /// `None` if they have always been 0, or if they are archived and the archive does not answer.
+    /// They come second, so that a cache can replace them.
+    pub counts: Option<PostCounts>,
     /// The author.
     pub author: AccountSummary,
     /// The text, byte for byte as it was posted.
@@ -64,6 +88,8 @@ pub struct Post {
     pub created_at: Timestamp,
     /// The files of the post.
     pub attachments: Vec<Attachment>,
+    /// The post that this one reposts.
+    pub repost_of: Option<PostId>,
 }
 
 /// One page of a feed. Satellites send its posts encoded.

@@ -3,6 +3,7 @@
 mod account_limits;
 mod authentication;
 mod deletion;
+mod lookups;
 mod passwords;
 mod profiles;
 mod rate_limiter;
@@ -32,6 +33,7 @@ use deletion::AccountDeletion;
 pub(crate) use deletion::{
     check_erasure_backlog, erase_accounts, handle_lease_released, list_metrics,
 };
+pub(crate) use lookups::{list_visible_accounts, take_search_token};
 use passwords::PasswordChange;
 use profiles::ProfileUpdate;
 use rate_limiter::RateLimiter;
@@ -46,6 +48,7 @@ use crate::{Service, messaging, push};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
+    searches: RateLimiter<AccountKey>,
     buckets: RateLimiter<(AccountKey, AccountLimit)>,
     sign_ups: SignUpBuckets,
     failing_erasures: deletion::FailingErasures,
@@ -119,6 +122,16 @@ pub(crate) async fn handle_request(
         AccountRequest::SignIn { handle, password, source } => {
             let source = SignInSource { key, terminal, client: *source };
             sessions::sign_in(service, source, handle, password).await.map(Response::Credentials)
+        }
+        AccountRequest::GetAccounts { account_ids, handles } => {
+            let lookup =
+                lookups::get_accounts(service, admit_session()?.account, account_ids, handles);
+            Box::pin(lookup).await.map(Response::Accounts)
+        }
+        AccountRequest::SearchAccounts { prefix, limit } => {
+            let search =
+                lookups::search_accounts(service, admit_session()?.account, prefix, *limit);
+            Box::pin(search).await.map(Response::Accounts)
         }
         AccountRequest::ListSessions => {
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)

@@ -71,6 +71,11 @@ pub(super) async fn sign_up(
     if let Some(owner) = owner? {
         return repeat_sign_up(service, source, owner, password).await;
     }
+    if service.cluster.reserved_handles.iter().any(|it| it.eq_ignore_ascii_case(&handle)) {
+        return Err(
+            Error::new(ErrorCode::HandleTaken, "the handle is reserved").with_field("handle")
+        );
+    }
     let hash = hash_password(service, new_password, service.generate_random_bytes());
     let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
     let now = service.host.get_time().wall;

@@ -322,8 +322,8 @@ fn find_turn(
     let pass = pass.cloned().unwrap_or_default().advance_to(position);
     let mut shares = BatchShares::new();
     for Event { body, .. } in &batch.events {
-        let conversation =
-            service.shared.cipher.decrypt_conversation(body.get_conversation_id()?)?;
+        let Some(conversation_id) = body.get_conversation_id() else { continue };
+        let conversation = service.shared.cipher.decrypt_conversation(conversation_id)?;
         *shares.entry(conversation).or_default() += codec::measure_size(body) as u64;
     }
     plan_turn(state, subscription, (pass, position), &shares, position - start.get_complete())
@@ -486,6 +486,8 @@ fn build_body(
             }
             _ => None,
         },
+        ChangeKind::Notification => Some(EventBody::Notification { sequence }),
+        ChangeKind::NotificationsRead => Some(EventBody::NotificationsRead { sequence }),
         ChangeKind::Message | ChangeKind::RowChanged => None,
     })
 }

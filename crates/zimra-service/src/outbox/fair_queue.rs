@@ -27,6 +27,8 @@ pub(super) enum Flow {
     Names,
     /// The announcements and queries that follow a forced recovery.
     Recovery,
+    /// The batches of likes and notifications, of which each destination has at most one.
+    Activity,
 }
 
 impl Flow {
@@ -36,7 +38,8 @@ impl Flow {
 
     pub(super) fn from_topic(topic: Topic) -> Self {
         use publishing::Topic::{
-            Block, BlockQuery, FollowerCount, FollowerCountQuery, Head, MissedHead, Reply,
+            Activity, Block, BlockQuery, Counts, FollowerCount, FollowerCountQuery, Head,
+            MissedHead, Reply,
         };
         match topic {
             Topic::Messaging(topic) => match topic.get_conversation() {
@@ -44,12 +47,13 @@ impl Flow {
                 Some(ConversationKey::Direct(lower, _)) => Self::Direct(lower),
                 None => Self::Names,
             },
-            Topic::Publishing(Head { author_index } | MissedHead { author_index, .. }) => {
-                Self::Heads(author_index)
-            }
+            Topic::Publishing(
+                Head { author_index } | MissedHead { author_index, .. } | Counts { author_index },
+            ) => Self::Heads(author_index),
             Topic::Publishing(
                 FollowerCount { author: account } | Block { target: account, .. },
             ) => Self::Relations(account),
+            Topic::Publishing(Activity { .. }) => Self::Activity,
             Topic::Publishing(Reply(link)) => Self::Relations(link.parent.author),
             Topic::Publishing(BlockQuery { .. } | FollowerCountQuery { .. })
             | Topic::Recovery(_) => Self::Recovery,

@@ -1,7 +1,7 @@
 //! [`PostCache`]: one worker's encoded posts.
 //!
-//! Safety argument: the body of a [`PostVersion`] never changes, and a lookup names the revision
-//! that the reader's cell has committed. So no entry can be stale, and none is ever invalidated.
+//! Safety argument: only the counts of a [`PostVersion`] change, and a lookup names the revision
+//! that the reader's cell has committed. So nothing else can be stale, and no entry is ever invalidated.
 //!
 //! Bodies are appended to a log of segments, and the oldest segment is evicted when the cache is
 //! full or the segment expires. A hit in a segment near eviction appends the body again.
@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicUsize;
 use bytes::Bytes;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
-use zimra_protocol::api::Post;
+use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
 use zimra_social::prefetch_value;
@@ -130,13 +130,34 @@ impl PostCache {
     }
 
     pub(super) fn insert_post(&mut self, version: PostVersion, body: &[u8]) {
-        let is_redundant = self.find_any_revision(version.post).copied().is_some_and(|stored| {
-            stored.revision > version.revision
-                || (stored.revision == version.revision && !self.is_near_eviction(&stored))
-        });
-        if !is_redundant {
-            self.append_body(version, body);
+        match self.find_any_revision(version.post).copied() {
+            Some(stored) if stored.revision >= version.revision => {
+                if stored.revision == version.revision && self.is_near_eviction(&stored) {
+                    self.get_post(version);
+                }
+                if let Some((_, counts)) = PostCounts::from_body(body) {
+                    self.update_counts(version.post, counts);
+                }
+            }
+            stored => {
+                let counts = stored.and_then(|it| PostCounts::from_body(self.get_body(&it)));
+                let updated = counts.and_then(|(_, counts)| counts.update_body(body));
+                self.append_body(version, updated.as_ref().map_or(body, Encoded::as_bytes));
+            }
         }
+    }
+
+    /// Gives a cached `post` these counts, unless it has later ones. Returns its version if it changed.
+    pub(super) fn update_counts(
+        &mut self,
+        post: PostKey,
+        counts: PostCounts,
+    ) -> Option<PostVersion> {
+        let location = *self.find_any_revision(post)?;
+        let (version, body) =
+            (PostVersion { post, revision: location.revision }, self.get_body(&location));
+        self.append_body(version, counts.update_body(body)?.as_bytes());
+        Some(version)
     }
 
     /// Adds a cached post to `bodies`, unless it was exported to `destination` in the current tick.

@@ -95,13 +95,20 @@ pub(super) fn is_continued(
 ) -> bool {
     !page.has_more
         && !matches!(position, SyncPosition::Since(_))
-        && state.publishing.feeds.get_feed(reader.index).is_sparse()
+        && state
+            .publishing
+            .feeds
+            .get_feed(reader.index)
+            .is_sparse(state.follow_histories.get_backfills(reader.index))
         && list_evicted_posts(state, reader).count_posts() > 0
 }
 
 fn list_evicted_posts(state: &CellState, reader: AccountKey) -> EvictedPosts {
-    let history = state.follow_histories.get_history(reader.index);
-    state.publishing.feeds.get_feed(reader.index).list_evicted_posts(reader, history)
+    state
+        .publishing
+        .feeds
+        .get_feed(reader.index)
+        .list_evicted_posts(reader, &state.follow_histories)
 }
 
 fn truncate_sequence(sequence: u32) -> u32 {

@@ -9,14 +9,16 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Shared, join_all, try_join_all};
+use futures::future::{Shared, join, join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{AccountSummary, Post};
+use zimra_protocol::api::{AccountSummary, Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey, Timestamp};
+use zimra_social::engagement::{find_counts, get_partial_counts};
 use zimra_social::publishing::{AuthorHead, DeliverHead, Follower, PostContent, PostVersion};
 use zimra_social::streams::StreamKey;
 
+use super::counts::read_archived_counts;
 use super::relations::ReadHead;
 use super::{add_count, cache_posts};
 use crate::Service;
@@ -53,7 +55,7 @@ pub(super) type SharedFetch = (Shared<oneshot::Receiver<Result<Rc<[FetchedPost]>
 
 pub(super) fn encode_post(
     service: &Service,
-    post: PostKey,
+    (post, counts): (PostKey, Option<PostCounts>),
     author: AccountSummary,
     content: PostContent<'_>,
     created_at: Timestamp,
@@ -61,6 +63,8 @@ pub(super) fn encode_post(
     let cipher = &service.shared.cipher;
     Encoded::new(&Post {
         post_id: cipher.encrypt_post(post),
+        counts,
+        repost_of: content.get_original().map(|original| cipher.encrypt_post(original)),
         author,
         text: content.text.to_owned(),
         reply_to: content.reply_to.map(|parent| cipher.encrypt_post(parent)),
@@ -80,6 +84,7 @@ pub(super) async fn read_local_posts(
     keys: &[PostKey],
 ) -> Result<Vec<FetchedPost>, Error> {
     let (mut posts, mut misses) = (Vec::with_capacity(keys.len()), Vec::new());
+    let (mut counts, mut searches) = (Vec::new(), Vec::new());
     {
         let state = service.host.read_cell(cell)?;
         for &post in keys {
@@ -88,6 +93,15 @@ pub(super) async fn read_local_posts(
             if head.is_hidden() {
                 posts.push(FetchedPost { version, body: None, head });
                 continue;
+            }
+            let index = posts.len();
+            match find_counts(&state, post) {
+                Some(stored) => counts.extend(stored.to_counts().map(|it| (index, it))),
+                None => {
+                    let search =
+                        read_archived_counts(service, post, get_partial_counts(&state, post));
+                    searches.push(search.map(move |counts| Some((index, counts?))));
+                }
             }
             let body = service.publishing.cache.borrow_mut().get_post(version);
             if body.is_none()
@@ -101,15 +115,21 @@ pub(super) async fn read_local_posts(
     }
     misses.sort_unstable_by_key(|&(post, ..)| post);
     let ranges = merge_into_ranges(misses.iter().map(|&(post, ..)| post));
-    let records = service.read_ranges(cell, &ranges).await?.concat();
+    let (archived_counts, records) =
+        join(join_all(searches), service.read_ranges(cell, &ranges)).await;
+    let records = records?.concat();
     if records.len() != misses.len() {
         return Err(Error::new(ErrorCode::Internal, "a stream lacks a post that its head covers"));
     }
     let mut tombstones = Vec::new();
     for ((post, index, author), (_, record)) in misses.into_iter().zip(records) {
         posts[index].body = PostContent::from_record(&record)
-            .map(|content| encode_post(service, post, author, content, record.created_at));
+            .map(|content| encode_post(service, (post, None), author, content, record.created_at));
         tombstones.extend(posts[index].body.is_none().then_some((index, post.author)));
+    }
+    for (index, counts) in counts.into_iter().chain(archived_counts.into_iter().flatten()) {
+        let body = &mut posts[index].body;
+        *body = body.take().map(|it| counts.update_body(it.as_bytes()).unwrap_or(it));
     }
     // A post may have been deleted during the read.
     let heads = tombstones.iter().map(|&(_, author)| service.call_cell(cell, ReadHead(author)));
@@ -145,7 +165,7 @@ fn merge_into_ranges(
     ranges
 }
 
-fn cache_fetched_posts(service: &Service, posts: &[FetchedPost]) {
+pub(super) fn cache_fetched_posts(service: &Service, posts: &[FetchedPost]) {
     let bodies =
         posts.iter().filter_map(|post| Some((post.version, post.body.as_ref()?.as_bytes())));
     cache_posts(service, bodies);
@@ -242,6 +262,9 @@ pub(super) async fn commit_local_heads(
     service: &Service,
     &CommitHeads { reader, ref heads }: &CommitHeads,
 ) -> Result<(), Error> {
+    for (&author, head) in heads {
+        service.publishing.confirmations.raise_revision(reader.cell, author, head.revision);
+    }
     let follows = &service.publishing.pending_follows;
     join_all(heads.keys().filter_map(|&author| follows.watch_follow((reader, author)))).await;
     let mut commits = Vec::new();

@@ -1,4 +1,4 @@
-//! Pages of an author's posts.
+//! Pages of an author's posts, and of an account's other streams.
 //!
 //! Deleted posts are skipped. A page that is still short after `MAX_SCAN_ROUNDS` reads is returned as
 //! it is, with a cursor.
@@ -10,7 +10,9 @@ use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, CursorKind, Error, PostKey};
 use zimra_social::accounts::create_not_found_error;
 use zimra_social::publishing::{AuthorHead, build_post_finder};
+use zimra_social::streams::{Record, StreamKey};
 
+use super::counts::record_shown_counts;
 use super::fetch::{commit_heads, fetch_posts};
 use crate::Service;
 use crate::validation::{check_limit, decrypt_cursor};
@@ -58,6 +60,7 @@ pub(super) async fn list_posts(
     if head.is_hidden() {
         return Err(create_not_found_error());
     }
+    record_shown_counts(service, reader, &items);
     let cursor =
         service.shared.cipher.encrypt_cursor(CursorKind::Posts, author, next_sequence.into());
     Ok(Page { items, next_cursor: (next_sequence > 0).then_some(cursor) })
@@ -97,4 +100,21 @@ pub(super) fn read_head(service: &Service, author: AccountKey) -> Result<AuthorH
     let state = service.host.read_cell(author.cell)?;
     state.accounts.get(author.index).ok_or_else(create_not_found_error)?;
     Ok(state.publishing.get_head(author.index))
+}
+
+/// Returns a page of a stream of the caller's cell that has no gaps, newest first.
+pub(super) async fn read_newest_records(
+    service: &Service,
+    (stream, kind): (StreamKey, CursorKind),
+    PageQuery { cursor, limit }: PageQuery,
+) -> Result<Page<(u64, Record)>, Error> {
+    let (owner, limit) = (stream.get_owner(), check_limit(limit)?);
+    let start =
+        cursor.map_or(Ok(u64::MAX), |it| decrypt_cursor(service, kind, owner, it, "cursor"))?;
+    let last = service.host.read_cell(owner.cell)?.streams.get_last_sequence(stream).min(start);
+    let next = last.saturating_sub(limit as u64);
+    let mut items = service.read_records(stream, next + 1..=last).await?;
+    items.reverse();
+    let next_cursor = (next > 0).then(|| service.shared.cipher.encrypt_cursor(kind, owner, next));
+    Ok(Page { items, next_cursor })
 }

@@ -6,17 +6,23 @@
 
 mod cache;
 mod cache_budget;
+mod counts;
+mod engagement_tasks;
 mod evicted_posts;
 mod feed;
 mod feed_page;
 mod fetch;
+mod followers;
+mod likes;
 mod lists;
 mod notices;
+mod notifications;
 mod page_bodies;
 mod pending;
 mod pending_follows;
 mod posts;
 mod readers;
+mod recent_posts;
 mod relations;
 mod replies;
 #[cfg(test)]
@@ -35,18 +41,23 @@ use zimra_social::define_requests;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
 use cache::PostCache;
+pub(crate) use counts::accept_counts;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 pub(crate) use fetch::commit_heads;
 use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, SharedFetch};
+use followers::ListCellFollowers;
+use likes::LikeUpdate;
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
+use notifications::NotificationRead;
 pub use page_bodies::CachedPage;
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 pub(crate) use pending_follows::is_follow_pending;
-use posts::{PostCreation, PostDeletion, StorePost};
+use posts::{PostCreation, PostDeletion, Repost, StorePost};
 use readers::ActiveReaders;
+use recent_posts::Confirmations;
 use relations::{BlockChange, FollowChange, PrepareFollow, ReadHead};
 use replies::{ReadReplyLinks, ReplyLinks};
 use warming::{Handoffs, WarmCache};
@@ -64,6 +75,7 @@ pub(crate) struct WorkerState {
     /// The fetches in flight. Each ends within the timeout of a call.
     fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
     pending_follows: PendingFollows,
+    confirmations: Confirmations,
     handoffs: RefCell<Handoffs>,
     /// Keeps one warming batch in flight, so that a sweep cannot overflow the queue of a slow link.
     warming_lock: futures::lock::Mutex<()>,
@@ -95,6 +107,7 @@ impl WorkerState {
             is_expiry_running: Cell::default(),
             fetches: RefCell::default(),
             pending_follows: PendingFollows::default(),
+            confirmations: Confirmations::default(),
             handoffs: RefCell::default(),
             warming_lock: Default::default(),
             tasks: RefCell::default(),
@@ -134,13 +147,40 @@ pub(crate) async fn handle_request(
             lists::list_posts(service, reader, author, page).await.map(Response::Posts)
         }
         PostRequest::SetFollowing { account_id, is_following } => {
-            execute_write::<FollowChange>(service, request, (account_id, is_following)).await
+            execute_write::<FollowChange>(service, request, (account_id, is_following, None)).await
+        }
+        PostRequest::FollowWithBackfill { account_id, backfill_count } => {
+            let input = (account_id, true, Some(backfill_count));
+            execute_write::<FollowChange>(service, request, input).await
+        }
+        PostRequest::ListFollowers { page } => {
+            let page = Box::pin(followers::list_followers(service, admit_reader()?, page));
+            page.await.map(Response::Accounts)
         }
         PostRequest::ListFollowing { page } => {
             relations::list_following(service, admit_reader()?, page).await.map(Response::Accounts)
         }
         PostRequest::SetBlocked { account_id, is_blocked } => {
             execute_write::<BlockChange>(service, request, (account_id, is_blocked)).await
+        }
+        PostRequest::Repost { post_id, ref text } => {
+            execute_write::<Repost>(service, request, (post_id, text)).await
+        }
+        PostRequest::GetPosts { ref post_ids } => {
+            recent_posts::get_posts(service, admit_reader()?, post_ids).await.map(Response::Posts)
+        }
+        PostRequest::SetLiked { post_id, is_liked } => {
+            execute_write::<LikeUpdate>(service, request, (post_id, is_liked)).await
+        }
+        PostRequest::ListLikes { page } => {
+            likes::list_likes(service, admit_reader()?, page).await.map(Response::Likes)
+        }
+        PostRequest::ListNotifications { page } => {
+            let page = Box::pin(notifications::list_notifications(service, admit_reader()?, page));
+            Ok(Response::Notifications(Box::new(page.await?)))
+        }
+        PostRequest::MarkNotificationsRead { sequence } => {
+            execute_write::<NotificationRead>(service, request, sequence).await
         }
         PostRequest::ListBlocks { page } => {
             relations::list_blocks(service, admit_reader()?, page).await.map(Response::Accounts)
@@ -151,6 +191,7 @@ pub(crate) async fn handle_request(
 define_cell_calls! {
     Publishing(service, cell, call) {
         FetchPosts -> Vec<FetchedPost> = fetch::read_local_posts(service, cell, &call.0).await,
+        ListCellFollowers -> Vec<(u64, AccountKey)> = followers::list_cell_followers(service, cell, call),
         ReadHead -> AuthorHead = lists::read_head(service, call.0),
         ReadPostPage -> PostPage = lists::read_post_page(service, call).await,
         ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await,
@@ -184,6 +225,7 @@ pub(crate) fn is_reader_active(service: &Service, reader: AccountKey) -> bool {
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     warming::finish_handoff(service, cell);
     pending::stop_tasks(service, cell);
+    service.publishing.confirmations.remove_cell(cell);
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {
@@ -216,8 +258,11 @@ fn cache_posts<'a>(service: &Service, posts: impl IntoIterator<Item = (PostVersi
 /// Expires cached posts and readers until none is left, so that an idle worker has no timer. An
 /// unread post stays cached for one to three minutes.
 async fn expire_entries(service: Service) {
-    let WorkerState { cache, readers, is_expiry_running, .. } = &service.publishing;
-    while cache.borrow().get_size_bytes() > 0 || !readers.borrow().is_empty() {
+    let WorkerState { cache, readers, confirmations, is_expiry_running, .. } = &service.publishing;
+    while confirmations.remove_expired(service.host.get_time().monotonic)
+        || cache.borrow().get_size_bytes() > 0
+        || !readers.borrow().is_empty()
+    {
         service.wait_for_expiry_tick().await;
         readers.borrow_mut().remove_inactive_cells(service.host.get_time().monotonic);
         cache.borrow_mut().advance_clock();

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::DEFAULT_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey};
 use zimra_social::CellState;
+use zimra_social::engagement::find_counts;
 use zimra_social::outbox::{self, ApplyNotices, Versions};
 use zimra_social::publishing::{
     AppendReplyLink, Notice, PostContent, PostVersion, ReplyLink, Topic, build_notice,
@@ -32,7 +33,10 @@ pub(crate) fn build_envelopes(
         }
         _ => topic,
     };
-    let (notice, destinations) = build_notice(state, topic, versions.first);
+    let (notice, mut destinations) = build_notice(state, topic, versions.first);
+    if let Topic::Counts { .. } = topic {
+        destinations.retain(|&cell| destination.is_none_or(|it| it == cell));
+    }
     let bodies = match &notice {
         Notice::Head(author, head) if includes_bodies => {
             encode_new_posts(service, state, *author, head.revision, versions)
@@ -60,10 +64,17 @@ fn encode_new_posts(
     for (sequence, record) in records.rev().take(DEFAULT_PAGE_ITEMS as usize) {
         if bodies.get_size_bytes() < STEP_BYTES
             && let Some(content) = PostContent::from_record(&record)
+            && let post = (PostKey { author, sequence: sequence as u32 })
+            && let Some(counts) = find_counts(state, post)
         {
-            let post = PostKey { author, sequence: sequence as u32 };
             let summary = service.get_local_summary(state, author.index);
-            let body = encode_post(service, post, summary, content, record.created_at);
+            let body = encode_post(
+                service,
+                (post, counts.to_counts()),
+                summary,
+                content,
+                record.created_at,
+            );
             bodies.push(PostVersion { post, revision }, body.as_bytes());
         }
     }

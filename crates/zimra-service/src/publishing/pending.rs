@@ -1,6 +1,6 @@
 //! Completes the work that a notice leaves in its cell: expansions to many followers, and reply
-//! links that need an archive check. It also runs the erasure of deleted accounts, and promotions in
-//! groups. The work is replicated and idempotent, so each holder simply starts it again.
+//! links that need an archive check. It also runs the erasure of deleted accounts, promotions in groups,
+//! and the [`engagement_tasks`]. The work is replicated and idempotent, so each holder simply starts it again.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, WorkClass};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
+use super::engagement_tasks;
 use super::notices::append_reply_link;
 use crate::accounts::erase_accounts;
 use crate::messaging::promote_members;
@@ -25,6 +26,10 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
         Effect::ReplyLinkPending,
         Effect::ErasurePending,
         Effect::PromotionPending,
+        Effect::RoundPending,
+        Effect::CountsIncomplete,
+        Effect::MentionsPending,
+        Effect::RetractionPending,
     ] {
         handle_effect(service, cell, effect);
     }
@@ -51,6 +56,10 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
     service.host.peek_cell(cell).is_some_and(|state| match effect {
         Effect::ExpansionPending => !state.publishing.pending_expansions.is_empty(),
         Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
+        Effect::RoundPending => state.engagement.has_pending_round(),
+        Effect::CountsIncomplete => !state.engagement.incomplete_counts.is_empty(),
+        Effect::MentionsPending => !state.engagement.pending_mentions.is_empty(),
+        Effect::RetractionPending => !state.engagement.retractions.is_empty(),
         Effect::ErasurePending => !state.erasures.is_empty(),
         Effect::PromotionPending => !state.messaging.succession.pending_groups.is_empty(),
     })
@@ -61,6 +70,12 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
         let result = match effect {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
+            Effect::RoundPending => engagement_tasks::run_round(&service, cell).await,
+            Effect::CountsIncomplete => engagement_tasks::complete_counts(&service, cell).await,
+            Effect::MentionsPending => engagement_tasks::resolve_mentions(&service, cell).await,
+            Effect::RetractionPending => {
+                engagement_tasks::retract_contributions(&service, cell).await
+            }
             Effect::ErasurePending => erase_accounts(&service, cell).await,
             Effect::PromotionPending => promote_members(&service, cell).await,
         };

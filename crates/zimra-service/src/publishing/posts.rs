@@ -4,20 +4,25 @@ use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Attachment, MediaPurpose, Post, Response};
 use zimra_protocol::codec::{self, Encoded};
+use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_protocol::{AccountKey, Error, ErrorCode, MediaId, PostId, PostKey};
 use zimra_social::Command;
+use zimra_social::engagement::{StoredCounts, find_counts};
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{
-    CreatePost, DeletePost, PostContent, PostVersion, ReplyLink, Topic,
+    CreatePost, PostContent, PostVersion, ReplyLink, Topic, build_deletion,
 };
 use zimra_social::streams::{Record, StreamKey};
 
+use super::counts::record_shown_counts;
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
+use super::recent_posts::read_recent_posts;
 use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::media::{check_text_with_attachments, decrypt_attachments, delete_attachments};
 use crate::outbox::check_backlog;
 use crate::records::{AppendSearches, StoredRecord};
+use crate::validation::check_size;
 use crate::writes::{Caller, NewRecord, WriteId, WriteOperation};
 
 fn create_not_found_error() -> Error {
@@ -64,6 +69,39 @@ impl<'a> WriteOperation<'a> for PostCreation {
                     .await
             }
         }
+    }
+}
+
+/// Holds the original.
+pub(super) struct Repost(PostKey);
+
+impl<'a> WriteOperation<'a> for Repost {
+    type Input = (PostId, &'a str);
+    type Identity = (StreamKey, NewRecord);
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (post_id, text): Self::Input,
+    ) -> Result<(Self, Self::Identity), Error> {
+        check_size("text", text, MAX_TEXT_BYTES)?;
+        let original =
+            decrypt_post(caller.service, post_id).map_err(|it| it.with_field("repost_of"))?;
+        let record = NewRecord::new(caller, PostContent::build_repost(original, text))?;
+        Ok((Self(original), (StreamKey::Posts(caller.account), record)))
+    }
+
+    async fn apply_write(
+        self,
+        Caller { service, account, .. }: Caller<'a>,
+        (stream, record): Self::Identity,
+    ) -> Result<Response, Error> {
+        let record = record.into_record(service.host.get_time().wall);
+        let original = async { Ok(read_recent_posts(service, account, &[self.0]).await?.pop()) };
+        let searches = service.search_earlier_copies(stream, &record);
+        let (original, searches) = Box::pin(try_join(original, searches)).await?;
+        let is_parent_missing = original.ok_or(ErrorCode::Internal)?.require_answer()?.is_none();
+        let call = StorePost { record, is_parent_missing, searches: Some(searches) };
+        service.call_cell(account.cell, call).await
     }
 }
 
@@ -126,9 +164,10 @@ fn encode_and_cache_post(
     let AccountKey { cell, index } = post.author;
     let state = service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
     let author = service.get_local_summary(&state, index);
-    let body = encode_post(service, post, author, content, stored.record.created_at);
+    let body = encode_post(service, (post, None), author, content, stored.record.created_at);
     let record = state.streams.get_tail_record(StreamKey::Posts(post.author), stored.sequence);
-    if record.is_some_and(|record| record.get_payload().is_some()) {
+    let has_no_counts = find_counts(&state, post).map(StoredCounts::to_counts) == Some(None);
+    if record.is_some_and(|record| record.get_payload().is_some()) && has_no_counts {
         let version = PostVersion { post, revision: state.publishing.get_head(index).revision };
         cache_posts(service, [(version, body.as_bytes())]);
         warming::forward_posts(service, cell, None, [version]);
@@ -144,7 +183,9 @@ async fn find_post(
 ) -> Result<Option<Encoded<Post>>, Error> {
     let mut fetched = fetch_posts(service, [post]).await?;
     commit_heads(service, reader, list_heads(&fetched)).await?;
-    Ok(fetched.pop().and_then(|post| post.body))
+    let body = fetched.pop().and_then(|post| post.body);
+    record_shown_counts(service, reader, body.as_slice());
+    Ok(body)
 }
 
 pub(super) async fn get_post(
@@ -177,7 +218,7 @@ impl<'a> WriteOperation<'a> for PostDeletion {
         let content = PostContent::from_record(&record);
         let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
         delete_attachments(service, &attachments).await?;
-        let command = content.map_or(Command::NoOperation, |_| DeletePost(post).into());
+        let command = content.map_or(Command::NoOperation, |it| build_deletion(post, it));
         match service.propose_write(&id, command).await {
             Err(error) if !attachments.is_empty() => Err(error.into_unknown_outcome()),
             result => result.map(|_| Response::Done),

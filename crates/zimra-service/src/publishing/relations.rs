@@ -7,9 +7,13 @@ use std::time::Duration;
 use futures::future::select;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
+use zimra_protocol::hash::AddedField;
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
 use zimra_social::outbox;
-use zimra_social::publishing::{AuthorHead, SetBlocked, SetFollowing, Topic, build_notice};
+use zimra_social::publishing::{
+    AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, SetBlocked, SetFollowing, Topic,
+    build_notice,
+};
 
 use super::notices::CommitNotice;
 use super::{feed, lists, notices};
@@ -58,24 +62,31 @@ fn resolve_target(
 pub(super) struct FollowChange {
     author: AccountKey,
     is_following: bool,
+    backfill_count: Option<u32>,
 }
 
 impl<'a> WriteOperation<'a> for FollowChange {
-    type Input = (AccountId, bool);
+    type Input = (AccountId, bool, Option<u32>);
     type Identity = WriteId;
 
     fn prepare_write(
         caller: Caller<'a>,
-        (id, is_following): Self::Input,
+        (id, is_following, backfill_count): Self::Input,
     ) -> Result<(Self, WriteId), Error> {
+        if let Some(count) = backfill_count.filter(|&count| count > BACKFILL_POST_COUNT) {
+            let detail =
+                format!("backfill_count must be 0 to {BACKFILL_POST_COUNT}, but is {count}");
+            return Err(create_field_error("backfill_count", detail));
+        }
+        let content = (is_following, AddedField("backfill_count", backfill_count));
         let author = resolve_target(caller, id, is_following)?;
-        let id = WriteId::in_scope(caller, KeyScope::Account, &("follow", author), &is_following);
-        Ok((Self { author, is_following }, id))
+        let id = WriteId::in_scope(caller, KeyScope::Account, &("follow", author), &content);
+        Ok((Self { author, is_following, backfill_count }, id))
     }
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
-        let (Caller { service, account: follower, .. }, Self { author, is_following }) =
-            (caller, self);
+        let Caller { service, account: follower, .. } = caller;
+        let Self { author, is_following, backfill_count } = self;
         if author == follower {
             return Ok(Response::Done);
         }
@@ -94,6 +105,7 @@ impl<'a> WriteOperation<'a> for FollowChange {
         let (fingerprint, now) = (id.get_fingerprint(), service.host.get_time().wall);
         let command =
             SetFollowing { follower_index: follower.index, author, head, fingerprint, now };
+        let command = FollowWithBackfill(command, backfill_count.unwrap_or(BACKFILL_POST_COUNT));
         service.propose_write(&id, command).await?;
         drop(pending_follow);
         let (indexes, now) = (std::iter::once(follower.index), service.host.get_time().monotonic);

@@ -108,6 +108,7 @@ pub(super) async fn list_replies(
     });
     let scan = scan_replies(service, reader, parent, start.transpose()?, check_limit(query.limit)?);
     let (_, (items, next)) = try_join(posts::get_post(service, reader, parent), scan).await?;
+    super::counts::record_shown_counts(service, reader, &items);
     let next_cursor = next.map(|it| cipher.encrypt_cursor(kind, parent.author, it.to_bits(parent)));
     Ok(Page { items, next_cursor })
 }

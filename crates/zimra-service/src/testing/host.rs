@@ -204,6 +204,11 @@ impl Host for TestHost {
         ready(Ok(self.world.handles.borrow().get(handle).copied())).boxed_local()
     }
 
+    fn search_handles(&self, prefix: &str, _: u32) -> Pending<Vec<(String, AccountKey)>> {
+        let handles = self.world.handles.borrow().clone().into_iter();
+        ready(Ok(handles.filter(|(handle, _)| handle.starts_with(prefix)).collect())).boxed_local()
+    }
+
     fn sleep_until(&self, deadline: MonotonicTime) -> LocalBoxFuture<'static, ()> {
         self.world.sleep_for(deadline - self.get_time().monotonic)
     }

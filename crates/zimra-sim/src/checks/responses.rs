@@ -197,6 +197,8 @@ impl Checks {
             Operation::Post(request) => match request {
                 PostRequest::CreatePost { reply_to: Some(_), .. }
                 | PostRequest::GetPost { .. }
+                | PostRequest::Repost { .. }
+                | PostRequest::SetLiked { .. }
                 | PostRequest::ListReplies { .. } => matches!(code, NotFound | Blocked),
                 PostRequest::SetFollowing { .. } | PostRequest::ListPosts { .. } => code == Blocked,
                 // `ExpiredCursors` checks the cause.

@@ -4,6 +4,7 @@ mod accounts;
 mod actions;
 mod connection;
 mod device;
+mod engagement;
 mod events;
 mod files;
 mod large_groups;
@@ -33,6 +34,7 @@ pub(crate) struct Workload {
     sessions: RefCell<Vec<Rc<Session>>>,
     /// Every acknowledged post.
     posts: RefCell<Vec<PostId>>,
+    likes: RefCell<engagement::Likes>,
     /// Every acknowledged file.
     files: RefCell<Vec<MediaId>>,
     shared_positions: RefCell<rich_actions::SharedPositions>,
@@ -135,6 +137,10 @@ async fn run_user(simulation: &Rc<Simulation>, index: usize) -> Result<(), Strin
         }
         if parameters.has_push {
             session.subscribe_to_push(device_index).await?;
+        }
+        if device_index == 0 && parameters.has_rich_actions {
+            let session = session.clone();
+            spawn_writer(simulation, async move |_| session.run_engagement_actions().await);
         }
         if device_index == 0 && parameters.has_files {
             let session = session.clone();

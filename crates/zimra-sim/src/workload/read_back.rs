@@ -22,6 +22,7 @@ const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
 struct AccountView {
     profile: Profile,
     following: BTreeSet<AccountId>,
+    followers: BTreeSet<AccountId>,
     blocks: BTreeSet<AccountId>,
     posts: Vec<Post>,
     feed: Vec<Post>,
@@ -35,9 +36,10 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     let views = BTreeMap::from_iter(views.iter().map(|it| (it.profile.account.account_id, it)));
     check_equal("the number of accounts", views.len(), sessions.len())?;
     for (account_id, view) in &views {
-        let AccountView { profile, following, blocks, posts, feed } = view;
+        let AccountView { profile, following, blocks, posts, feed, .. } = view;
         let followers = views.iter().filter(|(_, other)| other.following.contains(account_id));
         let followers = BTreeSet::from_iter(followers.map(|(account_id, _)| *account_id));
+        check_equal("the list of followers", &view.followers, &followers)?;
         check_equal("follower_count", profile.follower_count as usize, followers.len())?;
         check_equal("following_count", profile.following_count as usize, following.len())?;
         check_equal("post_count", profile.post_count as usize, posts.len())?;
@@ -47,9 +49,15 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
             let author = views.get(&post.author.account_id);
             let original =
                 author.and_then(|it| it.posts.iter().find(|it| it.post_id == post.post_id));
-            check_equal("a post in a feed", Some(post), original)?;
+            // A feed's counts may lag.
+            let get_version = |post: &Post| post.counts.map(|it| it.version);
+            let is_lagging = original.is_some_and(|it| get_version(post) < get_version(it));
+            let counts = original.filter(|_| is_lagging).map_or(post.counts, |it| it.counts);
+            check_equal("a post in a feed", Some(&Post { counts, ..post.clone() }), original)?;
         }
     }
+    let posts = Vec::from_iter(views.values().flat_map(|view| &view.posts));
+    try_join_all(sessions.iter().map(|session| session.check_engagement(&posts))).await?;
     Ok(())
 }
 
@@ -112,10 +120,14 @@ impl Session {
         }
         let posts = posts.iter().map(|post| post.decode()).collect();
         let [posts, feed] = [posts, feed].map(|items| items.map_err(|error| error.to_string()));
+        let request = AccountRequest::SearchAccounts { prefix: self.user.handle.clone(), limit: 1 };
+        let found = read_value!(self, request, Response::Accounts(page) => page.items);
+        check_equal("a search", found.first().map(|it| it.account_id), Some(self.user.account_id))?;
         let request = AccountRequest::GetProfile { account_id: None };
         Ok(AccountView {
             profile: read_value!(self, request, Response::Profile(profile) => profile),
             following: self.read_accounts(PostRequest::ListFollowing { page: FIRST_PAGE }).await?,
+            followers: self.read_accounts(PostRequest::ListFollowers { page: FIRST_PAGE }).await?,
             blocks: self.read_accounts(PostRequest::ListBlocks { page: FIRST_PAGE }).await?,
             posts: posts?,
             feed: feed?,

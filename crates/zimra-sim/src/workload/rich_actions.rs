@@ -102,6 +102,13 @@ impl Session {
         }
     }
 
+    /// Returns whether this account and `other` may ever have had a block between them.
+    pub(super) fn may_have_block(&self, other: AccountId) -> bool {
+        let (shared, account) =
+            (self.device.simulation.workload.shared_positions.borrow(), self.user.account_id);
+        [(account, other), (other, account)].iter().any(|pair| shared.blocks.contains(pair))
+    }
+
     /// Compares `row` with the `history` of its conversation, and with what its peer has shared.
     pub(super) fn check_final_row(
         &self,
@@ -142,9 +149,7 @@ impl Session {
         let shared = self.device.simulation.workload.shared_positions.borrow();
         let [sent, acknowledged] =
             shared.bounds.get(&(peer.account_id, row.conversation_id)).copied().unwrap_or_default();
-        let pairs = [(account, peer.account_id), (peer.account_id, account)];
-        let lowest =
-            if pairs.iter().any(|it| shared.blocks.contains(it)) { [0; 2] } else { acknowledged };
+        let lowest = if self.may_have_block(peer.account_id) { [0; 2] } else { acknowledged };
         let positions = [row.peer_positions.delivered_sequence, row.peer_positions.read_sequence];
         let nearest = [0, 1].map(|index| positions[index].clamp(lowest[index], sent[index]));
         check_equal("the peer's positions", positions, nearest)

@@ -128,6 +128,7 @@ pub(super) fn delete_account(
     publishing::set_author_hidden(state, index, true);
     messaging::publish_names(state, index);
     crate::media::expire_account(state, index);
+    crate::engagement::start_retraction(state, index, effects);
     state.erasures.accounts.insert(index, None);
     effects.push(Effect::Publishing(publishing::Effect::ErasurePending));
     Ok(())

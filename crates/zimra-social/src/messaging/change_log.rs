@@ -25,7 +25,10 @@ const MAX_ENTRY_COUNT: usize = 16_384;
 /// The least time for which an entry is kept, unless the log reaches `MAX_ENTRY_COUNT`.
 const RETENTION: Duration = Duration::from_secs(600);
 
-/// What happened to a conversation at one position.
+/// The row index of a change that concerns no conversation.
+pub(super) const NO_ROW: u32 = u32::MAX;
+
+/// What happened at one position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ChangeKind {
     /// The record with the sequence number arrived.
@@ -40,6 +43,10 @@ pub enum ChangeKind {
     RowChanged,
     /// The peer's positions rose. The number is their [version](super::get_position_version).
     PeerPosition,
+    /// The account got the notification with the sequence number.
+    Notification,
+    /// The read position of its notifications rose to the sequence number.
+    NotificationsRead,
 }
 
 /// One position of the log.
@@ -169,7 +176,7 @@ impl ChangeLog {
 
     /// Adjusts the entries after a row was inserted at `row_index`.
     pub(super) fn shift_row_indexes(&mut self, row_index: u32) {
-        for entry in &mut self.entries {
+        for entry in self.entries.iter_mut().filter(|entry| entry.row_index != NO_ROW) {
             entry.row_index += u32::from(entry.row_index >= row_index);
         }
     }
@@ -180,7 +187,7 @@ impl ChangeLog {
         if let Some(index) = self.entries.iter().rposition(|entry| entry.row_index == row_index) {
             self.entries.drain(..=index);
         }
-        for entry in &mut self.entries {
+        for entry in self.entries.iter_mut().filter(|entry| entry.row_index != NO_ROW) {
             entry.row_index -= u32::from(entry.row_index > row_index);
         }
     }

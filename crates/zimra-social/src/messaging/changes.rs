@@ -16,7 +16,7 @@ use crate::{CellClock, CellState, Effect, Effects};
 pub struct Change {
     /// The position.
     pub position: u64,
-    /// The conversation that changed.
+    /// The conversation that changed. A change of none names that of the account with itself.
     pub conversation: ConversationKey,
     /// What happened.
     pub kind: ChangeKind,
@@ -71,7 +71,7 @@ pub(super) fn archive_changes(
     ArchiveChanges { index, now }: ArchiveChanges,
 ) {
     let sender = AccountKey { cell: state.cell, index };
-    while let Some(changes) = state.messaging.inboxes.take_old_changes(index) {
+    while let Some(changes) = state.messaging.inboxes.take_old_changes(sender) {
         let body = Body::Payload(codec::encode(&changes));
         let record = Record { sender, idempotency_key: None, created_at: now, body };
         state.streams.push_record(StreamKey::Changes(sender), &record);

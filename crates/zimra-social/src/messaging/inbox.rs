@@ -14,7 +14,7 @@ use zimra_protocol::limits::MAX_LISTED_CONVERSATIONS;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::Effect;
-use super::change_log::{ChangeKind, ChangeLog};
+use super::change_log::{ChangeKind, ChangeLog, NO_ROW};
 use super::changes::{Change, OldChanges};
 use super::commands::{MarkRead, Recount};
 use super::evictions::Evictions;
@@ -211,7 +211,7 @@ impl Inboxes {
     ) -> Result<impl Iterator<Item = Change>, Error> {
         let inbox = self.get_inbox(owner);
         let changes = inbox.log.list_changes(position).ok_or(ErrorCode::CursorExpired)?;
-        Ok(changes.map(move |it| Change::new(it, inbox.rows[it.row_index as usize].key, owner)))
+        Ok(changes.map(move |it| Change::new(it, inbox.get_row_key(it.row_index, owner), owner)))
     }
 
     /// Starts loading what [`Self::merge_update`] accesses for each account index of `targets`.
@@ -408,6 +408,20 @@ impl Inboxes {
         inbox.limit_log(owner, Rules::V0_5, effects);
     }
 
+    /// Logs a change of `owner` that concerns no conversation.
+    pub(crate) fn log_account_change(
+        &mut self,
+        owner: AccountKey,
+        kind: ChangeKind,
+        number: u64,
+        effects: &mut Effects,
+    ) {
+        let inbox = &mut **self.inboxes.get_or_default(owner.index);
+        inbox.log.push_change(NO_ROW, kind, number);
+        effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
+        inbox.limit_log(owner, Rules::V0_5, effects);
+    }
+
     /// Protects the row of a conversation that `owner` has opened, from those that others add.
     pub(super) fn mark_row_used(&mut self, owner: AccountKey, conversation: ConversationKey) {
         RowKey::new(owner, conversation).map(|key| self.unused_rows.remove(&(owner.index, key)));
@@ -502,11 +516,11 @@ impl Inboxes {
         cells.collect()
     }
 
-    /// Removes and returns the oldest changes of the account `index`, if its log is full.
-    pub(super) fn take_old_changes(&mut self, index: u32) -> Option<OldChanges> {
-        let Inbox { rows, log, .. } = &mut **self.inboxes.get_mut(index)?;
-        let log = log.split_off_oldest()?;
-        let keys = log.list_row_indexes().map(|index| (index, rows[index as usize].key)).collect();
+    /// Removes and returns the oldest changes of `owner`, if its log is full.
+    pub(super) fn take_old_changes(&mut self, owner: AccountKey) -> Option<OldChanges> {
+        let inbox = &mut **self.inboxes.get_mut(owner.index)?;
+        let log = inbox.log.split_off_oldest()?;
+        let keys = log.list_row_indexes().map(|it| (it, inbox.get_row_key(it, owner))).collect();
         Some(OldChanges { keys, log })
     }
 
@@ -614,6 +628,13 @@ impl Inboxes {
 impl Inbox {
     fn find_row(&self, key: RowKey) -> Result<usize, usize> {
         self.rows.binary_search_by_key(&key, |row| row.key)
+    }
+
+    fn get_row_key(&self, row_index: u32, owner: AccountKey) -> RowKey {
+        match row_index {
+            NO_ROW => RowKey::Direct { peer: owner },
+            _ => self.rows[row_index as usize].key,
+        }
     }
 
     fn limit_log(&mut self, owner: AccountKey, rules: Rules, effects: &mut Effects) {

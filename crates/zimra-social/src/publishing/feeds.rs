@@ -93,7 +93,7 @@ impl Feeds {
         &mut self,
         index: u32,
         author: AccountKey,
-        head: &AuthorHead,
+        (head, post_count): (&AuthorHead, u32),
         former_entries: FormerEntries,
         histories: &mut FollowHistories,
     ) -> bool {
@@ -106,7 +106,7 @@ impl Feeds {
             );
             return false;
         }
-        let backfill = feed.activate_source(author, head, former_entries);
+        let backfill = feed.activate_source(author, (head, post_count), former_entries);
         let follows = [(author, Follower { index, slot: backfill.slot })];
         self.followers.extend(follows.into_iter(), |follower| get_author(&self.feeds, follower));
         if former_entries == FormerEntries::ReplaceAndRecord {
@@ -152,7 +152,8 @@ impl Feeds {
         })
     }
 
-    fn list_exact_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
+    /// Lists the feeds that receive the posts of `author`.
+    pub fn list_exact_followers(&self, author: AccountKey) -> impl Iterator<Item = Follower> {
         self.list_followers(author).filter(move |&it| get_author(&self.feeds, it) == author)
     }
 
@@ -276,7 +277,7 @@ mod tests {
         let to_author = |index| AccountKey { cell: CellId(2), index };
         let follow_author = |state: &mut CellState, index, author| {
             let (feeds, histories) = (&mut state.publishing.feeds, &mut state.follow_histories);
-            feeds.activate_source(index, author, &head, FormerEntries::Replace, histories);
+            feeds.activate_source(index, author, (&head, 0), FormerEntries::Replace, histories);
         };
         let follower_count = MAX_INLINE_FOLLOWERS as u32;
         let authors =

@@ -11,7 +11,8 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 use super::feed::FormerEntries;
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
 use crate::accounts::{WriteFingerprint, create_not_found_error};
-use crate::{CellState, Rules};
+use crate::engagement::{Activity, Subject, record_activity};
+use crate::{CellState, Effects, Rules};
 
 /// Follows or unfollows another account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,10 @@ pub struct SetFollowing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetFollowingV1(pub SetFollowing);
 
+/// [`SetFollowing`], with the number of the author's latest posts that a follow delivers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowWithBackfill(pub SetFollowing, pub u32);
+
 /// The number of an author's followers in one cell.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FollowerCount {
@@ -49,15 +54,26 @@ pub struct FollowerCount {
 
 pub(super) fn set_following(
     state: &mut CellState,
-    command: SetFollowing,
+    FollowWithBackfill(command, post_count): FollowWithBackfill,
     former_entries: FormerEntries,
+    effects: &mut Effects,
 ) -> Result<(), Error> {
     let SetFollowing { follower_index, author, head, fingerprint, now } = command;
     if state.accounts.is_repeated_write(follower_index, fingerprint)? {
         return Ok(());
     }
     match head {
-        Some(head) => add_follow(state, follower_index, author, &head, former_entries)?,
+        Some(head) => {
+            // A feed remembers an ended follow for a while, so toggling one notifies once.
+            let feed = state.publishing.feeds.get_feed(follower_index);
+            let is_new = feed.list_sources().all(|(_, source)| source.author != author);
+            add_follow(state, follower_index, author, (&head, post_count), former_entries)?;
+            if is_new && state.clock.get_rules() >= Rules::V0_6 {
+                let follower = AccountKey { cell: state.cell, index: follower_index };
+                let activity = Activity::from_actor(follower, now);
+                record_activity(state, (author, Subject::Follow), activity, effects);
+            }
+        }
         None => remove_follow(state, follower_index, author),
     }
     state.accounts.record_write(follower_index, fingerprint, now, state.clock);
@@ -68,7 +84,7 @@ fn add_follow(
     state: &mut CellState,
     index: u32,
     author: AccountKey,
-    head: &AuthorHead,
+    (head, post_count): (&AuthorHead, u32),
     former_entries: FormerEntries,
 ) -> Result<(), Error> {
     let publishing = &mut state.publishing;
@@ -85,7 +101,18 @@ fn add_follow(
         return Err(Error::new(ErrorCode::LimitExceeded, detail));
     }
     let histories = &mut state.follow_histories;
-    if publishing.feeds.activate_source(index, author, head, former_entries, histories) {
+    let first_position = publishing.feeds.get_feed(index).get_newest_boundary() + 1;
+    if publishing.feeds.activate_source(
+        index,
+        author,
+        (head, post_count),
+        former_entries,
+        histories,
+    ) {
+        if state.clock.get_rules() >= Rules::V0_6 {
+            let end_position = publishing.feeds.get_feed(index).get_newest_boundary() + 1;
+            histories.record_positions(index, first_position..end_position);
+        }
         publishing.authors.get_or_default(index).following_count += 1;
         publishing.follow_version += 1;
         publish_topic(state, Topic::FollowerCount { author }, head.get_version());

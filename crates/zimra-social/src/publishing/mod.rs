@@ -32,14 +32,14 @@ pub use feed::{
 };
 pub use feeds::{DeliverHead, Feeds, FinishExpansion, PendingExpansion};
 pub use follower_index::Follower;
-pub use follows::{FollowerCount, SetFollowing, SetFollowingV1};
+pub use follows::{FollowWithBackfill, FollowerCount, SetFollowing, SetFollowingV1};
 pub use head::AuthorHead;
 pub(crate) use import::import_batch;
 pub(crate) use notices::apply_notices;
 pub use notices::{Notice, Topic, build_notice};
 pub use posts::{
-    AppendReplyLink, CreatePost, DeletePost, FinishReplyLink, PostContent, ReplyLink,
-    build_post_finder,
+    AppendReplyLink, CreatePost, DeleteCountedPost, DeletePost, FinishReplyLink, PostContent,
+    ReplyLink, build_deletion, build_post_finder,
 };
 pub(crate) use posts::{handle_display_name_changed, set_author_hidden};
 pub(crate) use reconciliation::{
@@ -101,6 +101,11 @@ impl Publishing {
         self.authors.get(index).map(Author::get_counts).unwrap_or_default()
     }
 
+    /// Lists the cells in which the local account `index` has followers.
+    pub fn list_follower_cells(&self, index: u32) -> Vec<zimra_protocol::CellId> {
+        self.authors.get(index).map(Author::list_follower_cells).unwrap_or_default()
+    }
+
     /// Returns the head of the local account `index`.
     pub fn get_head(&self, index: u32) -> AuthorHead {
         self.authors.get(index).map(|author| author.head.clone()).unwrap_or_default()
@@ -140,6 +145,8 @@ define_requests! {
         FinishExpansion -> (),
         SetFollowing -> (),
         CloseDirect -> (),
+        DeleteCountedPost -> (),
+        FollowWithBackfill -> (),
     }
 }
 
@@ -154,20 +161,42 @@ pub enum Effect {
     ErasurePending,
     /// The cell's [`crate::messaging::Succession`] has a new group.
     PromotionPending,
+    /// The cell has changed counts or merging notifications.
+    RoundPending,
+    /// The cell has new counts that lack their archived part.
+    CountsIncomplete,
+    /// A new post has mentions.
+    MentionsPending,
+    /// A deleted account still counts for others' posts.
+    RetractionPending,
 }
 
-pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<Outcome, Error> {
+pub(crate) fn apply_command(
+    state: &mut CellState,
+    command: Command,
+    effects: &mut crate::Effects,
+) -> Result<Outcome, Error> {
     Ok(match command {
-        Command::CreatePost(command) => Outcome::CreatePost(posts::create_post(state, command)?),
+        Command::CreatePost(command) => {
+            Outcome::CreatePost(posts::create_post(state, command, effects)?)
+        }
         Command::AppendReplyLink(AppendReplyLink(append)) => {
-            Outcome::AppendReplyLink(state.streams.append_record(append, Ok(()), state.clock)?)
+            Outcome::AppendReplyLink(posts::append_reply_link(state, append, effects)?)
         }
         Command::SetFollowing(command) => {
+            let command = FollowWithBackfill(command, BACKFILL_POST_COUNT);
             let former_entries = FormerEntries::from_rules(state.clock.get_rules());
-            Outcome::SetFollowing(follows::set_following(state, command, former_entries)?)
+            Outcome::SetFollowing(follows::set_following(state, command, former_entries, effects)?)
+        }
+        Command::FollowWithBackfill(command) => {
+            let former_entries = FormerEntries::from_rules(state.clock.get_rules());
+            follows::set_following(state, command, former_entries, effects)
+                .map(Outcome::FollowWithBackfill)?
         }
         Command::SetFollowingV1(SetFollowingV1(command)) => {
-            Outcome::SetFollowingV1(follows::set_following(state, command, FormerEntries::Restore)?)
+            let command = FollowWithBackfill(command, BACKFILL_POST_COUNT);
+            follows::set_following(state, command, FormerEntries::Restore, effects)
+                .map(Outcome::SetFollowingV1)?
         }
         Command::SetBlocked(command) => {
             blocks::set_blocked(state, command).map(Outcome::SetBlocked)?
@@ -175,6 +204,12 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
         Command::DeletePost(command) => {
             posts::delete_post(state, command);
             Outcome::DeletePost(())
+        }
+        Command::DeleteCountedPost(DeleteCountedPost(post, contribution)) => {
+            if posts::delete_post(state, DeletePost(post)) {
+                crate::engagement::record_post_deletion(state, post.author, contribution, effects);
+            }
+            Outcome::DeleteCountedPost(())
         }
         Command::FinishReplyLink(FinishReplyLink(link)) => {
             state.publishing.pending_reply_links.remove(&link);

@@ -1,12 +1,12 @@
 //! The publishing topics of the outbox, and the notices that other cells commit about them.
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::api::PostCounts;
 use zimra_protocol::{AccountKey, CellId};
 
 use super::reconciliation::find_lost_head;
-use super::{
-    Author, AuthorHead, BlockNotice, FollowerCount, ReplyLink, blocks, feeds, follows, posts,
-};
+use super::{AuthorHead, BlockNotice, FollowerCount, ReplyLink, blocks, feeds, follows, posts};
+use crate::engagement::{self, ActivityBatch};
 use crate::outbox::DeliveryClass;
 use crate::{CellState, Effects};
 
@@ -29,6 +29,10 @@ pub enum Topic {
     FollowerCountQuery { author_index: u32, destination: CellId },
     /// Likewise, asks the cell of `blocker` for its [`Self::Block`] of a local account.
     BlockQuery { target_index: u32, blocker: AccountKey },
+    /// The batch of activity for `destination`. A version is its number.
+    Activity { destination: CellId },
+    /// The counts of a local author's posts, for all follower cells. A version is that of the first change.
+    Counts { author_index: u32 },
 }
 
 impl Topic {
@@ -57,6 +61,10 @@ pub enum Notice {
     Reply(ReplyLink),
     /// Makes the cell publish this topic of its own.
     Query(Topic),
+    /// Activity from this cell.
+    Activity(CellId, ActivityBatch),
+    /// The counts of an author's posts, by their numbers. They update caches, and no cell needs to commit them.
+    Counts(AccountKey, Vec<(u32, PostCounts)>),
 }
 
 /// Returns the notice that covers the versions of `topic` from `first_version` on, and the cells
@@ -70,8 +78,7 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
     };
     match topic {
         Topic::Head { author_index } => {
-            let author = publishing.authors.get(author_index);
-            (build_head(author_index), author.map(Author::list_follower_cells).unwrap_or_default())
+            (build_head(author_index), publishing.list_follower_cells(author_index))
         }
         Topic::MissedHead { author_index, destination } => {
             (build_head(author_index), vec![destination])
@@ -84,6 +91,16 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
             let is_deleted = state.accounts.get(blocker_index).is_some_and(|it| it.is_deleted());
             let notice = publishing.blocks.build_notice(to_key(blocker_index), target, is_deleted);
             (Notice::Block(notice), vec![target.cell])
+        }
+        Topic::Activity { destination } => (
+            Notice::Activity(state.cell, state.engagement.get_batch(destination)),
+            vec![destination],
+        ),
+        Topic::Counts { author_index } => {
+            let mut cells = publishing.list_follower_cells(author_index);
+            cells.extend((!cells.contains(&state.cell)).then_some(state.cell));
+            let counts = engagement::list_changed_counts(state, author_index, first_version);
+            (Notice::Counts(to_key(author_index), counts), cells)
         }
         Topic::Reply(link) => (Notice::Reply(link), vec![link.parent.author.cell]),
         Topic::FollowerCountQuery { author_index, destination } => (
@@ -105,6 +122,10 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
             Notice::FollowerCount(count) => follows::record_follower_count(state, count),
             Notice::Block(notice) => blocks::record_block(state, notice),
             Notice::Reply(link) => posts::record_reply_link(state, link, effects),
+            Notice::Activity(source, batch) => {
+                engagement::apply_batch(state, source, batch, effects)
+            }
+            Notice::Counts(..) => {}
             Notice::Query(topic) => publish_topic(state, topic, 0),
         }
     }

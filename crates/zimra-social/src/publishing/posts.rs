@@ -8,6 +8,7 @@ use zimra_protocol::{
 
 use super::feed::FormerEntries;
 use super::{Author, Effect, Topic, publish_topic};
+use crate::engagement::{self, Contribution};
 use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
 use crate::{CellState, Effects};
 
@@ -18,7 +19,8 @@ pub struct PostContent<'a> {
     pub reply_to: Option<PostKey>,
     /// The text.
     pub text: &'a str,
-    /// The bytes that follow the other fields: none, or the encoding of a list of attachments.
+    /// The bytes that follow the other fields: none, or the encoding of a list of attachments, which
+    /// in a repost is followed by the key of the original.
     #[serde(skip)]
     pub encoded_attachments: &'a [u8],
 }
@@ -34,7 +36,20 @@ impl<'a> PostContent<'a> {
     /// Returns the files of the post.
     pub fn list_attachments(self) -> Vec<Attachment<MediaKey>> {
         let encoding = Some(self.encoded_attachments).filter(|it| !it.is_empty());
-        encoding.and_then(|encoding| codec::decode(encoding).ok()).unwrap_or_default()
+        encoding.and_then(|mut encoding| codec::decode_next(&mut encoding).ok()).unwrap_or_default()
+    }
+
+    /// Returns the post that this one reposts.
+    pub fn get_original(self) -> Option<PostKey> {
+        let mut encoding = Some(self.encoded_attachments).filter(|it| !it.is_empty())?;
+        codec::decode_next::<Vec<Attachment<MediaKey>>>(&mut encoding).ok()?;
+        Some(encoding).filter(|it| !it.is_empty()).and_then(|it| codec::decode(it).ok())
+    }
+
+    /// Returns the body of a record that reposts `original` with `text`.
+    pub fn build_repost(original: PostKey, text: &str) -> Body {
+        let encoding = codec::encode(&(Vec::<Attachment<MediaKey>>::new(), original));
+        PostContent { reply_to: None, text, encoded_attachments: &encoding }.to_body()
     }
 
     /// Returns the body of a record with this content.
@@ -52,13 +67,25 @@ impl<'a> PostContent<'a> {
 pub struct CreatePost {
     /// A record whose payload is a [`PostContent`].
     pub append: Append,
-    /// Whether `reply_to` names a deleted or unknown post. A retry succeeds regardless.
+    /// Whether the parent or original is a deleted or unknown post. A retry succeeds regardless.
     pub is_parent_missing: bool,
 }
 
 /// Deletes a post, which the handler has just read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeletePost(pub PostKey);
+
+/// Like [`DeletePost`], for a reply or repost, which then leaves its count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteCountedPost(pub PostKey, pub Contribution);
+
+/// Returns the command that deletes `post`, whose live record has `content`.
+pub fn build_deletion(post: PostKey, content: PostContent<'_>) -> crate::Command {
+    match Contribution::from_content(content, false) {
+        Some(contribution) => DeleteCountedPost(post, contribution).into(),
+        None => DeletePost(post).into(),
+    }
+}
 
 /// An element of a post's reply list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,13 +129,18 @@ pub struct FinishReplyLink(pub ReplyLink);
 pub(super) fn create_post(
     state: &mut CellState,
     CreatePost { append, is_parent_missing }: CreatePost,
+    effects: &mut Effects,
 ) -> Result<AppendOutcome, Error> {
     let Record { sender, created_at, .. } = append.record;
     state.accounts.require_account(sender.index)?;
-    let reply_to = PostContent::from_record(&append.record).and_then(|content| content.reply_to);
-    let permission = match reply_to {
+    let record =
+        Record { idempotency_key: None, body: append.record.body.clone(), ..append.record };
+    let content = PostContent::from_record(&record).unwrap_or_default();
+    let reply_to = content.reply_to;
+    let permission = match reply_to.or_else(|| content.get_original()) {
         Some(_) if is_parent_missing => {
-            Err(Error::new(ErrorCode::NotFound, "reply_to names no post").with_field("reply_to"))
+            let field = if reply_to.is_some() { "reply_to" } else { "repost_of" };
+            Err(Error::new(ErrorCode::NotFound, format!("{field} names no post")).with_field(field))
         }
         Some(parent) if state.publishing.is_blocked_between(sender.index, parent.author) => {
             Err(ErrorCode::Blocked.into())
@@ -125,11 +157,15 @@ pub(super) fn create_post(
         if let Some(parent) = reply_to {
             publish_topic(state, Topic::Reply(ReplyLink { parent, reply, created_at }), 0);
         }
+        if state.clock.get_rules() >= crate::Rules::V0_6 {
+            engagement::record_post(state, (reply, created_at), content, effects);
+        }
     }
     Ok(outcome)
 }
 
-pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
+/// Returns whether the post was live.
+pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) -> bool {
     // The archive can lose an erasure together with its batch, while the head keeps it.
     let is_repeat = state.publishing.get_head(post.author.index).is_deleted(post.sequence);
     if (!is_repeat || state.clock.get_rules() >= crate::Rules::V0_5)
@@ -140,7 +176,9 @@ pub(super) fn delete_post(state: &mut CellState, DeletePost(post): DeletePost) {
             author.post_count = author.post_count.saturating_sub((!is_repeat).into());
         });
         crate::messaging::publish_revision(state, post.author.index);
+        return !is_repeat;
     }
+    false
 }
 
 /// Invalidates the cached posts of the account `index`, which contain its display name. The revision is
@@ -173,18 +211,35 @@ fn update_author(state: &mut CellState, index: u32, change_author: impl FnOnce(&
     change_author(author);
     let former_entries = FormerEntries::from_rules(state.clock.get_rules());
     let histories = &mut state.follow_histories;
-    state.publishing.feeds.activate_source(index, key, &author.head, former_entries, histories);
+    state.publishing.feeds.activate_source(
+        index,
+        key,
+        (&author.head, super::BACKFILL_POST_COUNT),
+        former_entries,
+        histories,
+    );
     if author.follower_cells.len() > 0 {
         publish_topic(state, Topic::Head { author_index: index }, first_unsent_sequence);
     }
 }
 
+pub(super) fn append_reply_link(
+    state: &mut CellState,
+    append: Append,
+    effects: &mut Effects,
+) -> Result<AppendOutcome, Error> {
+    let stream = append.stream;
+    let outcome = state.streams.append_record(append, Ok(()), state.clock)?;
+    if let (AppendOutcome::Appended(_), StreamKey::Replies(parent)) = (&outcome, stream) {
+        engagement::record_link(state, parent, effects);
+    }
+    Ok(outcome)
+}
+
 pub(super) fn record_reply_link(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {
     let stream = StreamKey::Replies(link.parent);
     let append = Append { stream, record: link.to_record(), checked_sequence: 0 };
-    if state.streams.append_record(append, Ok(()), state.clock)
-        == Ok(AppendOutcome::NeedsArchiveCheck)
-    {
+    if append_reply_link(state, append, effects) == Ok(AppendOutcome::NeedsArchiveCheck) {
         state.publishing.pending_reply_links.insert(link, ());
         effects.push(crate::Effect::Publishing(Effect::ReplyLinkPending));
     }

@@ -96,6 +96,9 @@ impl Gaps {
             | StreamKey::Passes(_)
             | StreamKey::DeferredDeletions(_)
             | StreamKey::ReplyHeaders(_)
+            | StreamKey::Contributions(_)
+            | StreamKey::Counts(_)
+            | StreamKey::Notifications(_)
             | StreamKey::Results(..) => 0,
         }
     }

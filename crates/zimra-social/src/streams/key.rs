@@ -23,6 +23,9 @@ const DIRECT_KIND: u64 = 3;
 /// Above the discriminant of every [`ResultKind`].
 const PASSES_VALUE: u64 = 31;
 const DEFERRED_DELETIONS_VALUE: u64 = 30;
+const CONTRIBUTIONS_VALUE: u64 = 19;
+const COUNTS_VALUE: u64 = 20;
+const NOTIFICATIONS_VALUE: u64 = 21;
 /// The first of one value for each [`MediaPurpose`].
 const FIRST_MEDIA_VALUE: u64 = 24;
 
@@ -47,6 +50,12 @@ pub enum StreamKey {
     DeferredDeletions(AccountKey),
     /// The declarations and completions of an account's files.
     Media(AccountKey, MediaPurpose),
+    /// An account's likes, reposts and replies, and their removals.
+    Contributions(AccountKey),
+    /// The evicted counts of an author's posts.
+    Counts(AccountKey),
+    /// An account's notifications.
+    Notifications(AccountKey),
 }
 
 impl StreamKey {
@@ -59,6 +68,9 @@ impl StreamKey {
             | Self::Passes(account)
             | Self::DeferredDeletions(account)
             | Self::ReplyHeaders(account)
+            | Self::Contributions(account)
+            | Self::Counts(account)
+            | Self::Notifications(account)
             | Self::Media(account, _)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
@@ -77,6 +89,9 @@ impl StreamKey {
             Self::Changes(account) => (account, ACCOUNT_KIND, 1),
             Self::ReplyHeaders(author) => (author, ACCOUNT_KIND, 2),
             Self::Results(account, kind) => (account, ACCOUNT_KIND, kind as u64),
+            Self::Contributions(account) => (account, ACCOUNT_KIND, CONTRIBUTIONS_VALUE),
+            Self::Counts(author) => (author, ACCOUNT_KIND, COUNTS_VALUE),
+            Self::Notifications(account) => (account, ACCOUNT_KIND, NOTIFICATIONS_VALUE),
             Self::Passes(account) => (account, ACCOUNT_KIND, PASSES_VALUE),
             Self::DeferredDeletions(account) => (account, ACCOUNT_KIND, DEFERRED_DELETIONS_VALUE),
             Self::Media(owner, purpose) => {

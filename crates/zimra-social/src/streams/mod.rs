@@ -143,6 +143,18 @@ impl Streams {
         self.get_tail(stream)?.find_original(retry).map(|(sequence, _)| sequence)
     }
 
+    /// Returns the newest record of the tail that has the sender and key of `probe`, in a stream
+    /// whose keys repeat.
+    pub fn find_newest_tail_record(
+        &self,
+        stream: StreamKey,
+        probe: &Record,
+    ) -> Option<RecordRef<'_>> {
+        let first_sequence = self.find_tail_key(stream, probe)?;
+        let records = self.list_tail_records(stream, first_sequence..=u64::MAX);
+        records.map(|(_, record)| record).rfind(|record| record.has_same_key(probe))
+    }
+
     /// Returns `false` only if no archived record has the sender and key of `retry`.
     pub fn may_have_archived_key(&self, stream: StreamKey, retry: &Record) -> bool {
         self.get_tail(stream).is_some_and(|tail| tail.may_have_archived_key(retry))

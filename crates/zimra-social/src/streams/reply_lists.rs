@@ -47,6 +47,11 @@ impl RestoreReplyList {
         }
     }
 
+    /// Returns the length of the list according to `record`.
+    pub fn count_records(&self) -> u32 {
+        self.decode_header().record_count
+    }
+
     fn decode_header(&self) -> EvictedHeader {
         let payload = self.record.as_ref().and_then(Record::get_payload);
         payload.and_then(|payload| codec::decode(payload).ok()).unwrap_or_default()

@@ -96,6 +96,21 @@ pub(crate) struct Conversation {
     members: Option<Vec<Member>>,
 }
 
+impl Conversation {
+    /// Returns the sender of the last message, if this is a group.
+    pub(crate) fn get_group_sender(&self) -> Option<zimra_client::AccountId> {
+        self.title.as_ref().and(self.last_message.as_ref()).map(|message| message.sender_id.0)
+    }
+
+    /// Adds the names of that sender, if it is among `accounts`.
+    pub(crate) fn add_group_sender(&mut self, accounts: &[api::AccountSummary]) {
+        let sender = accounts.iter().find(|it| Some(it.account_id) == self.get_group_sender());
+        if let Some(message) = &mut self.last_message {
+            message.sender = sender.map(|it| Box::new(it.clone().into()));
+        }
+    }
+}
+
 impl From<api::Conversation> for Conversation {
     fn from(conversation: api::Conversation) -> Self {
         let is_resolved = conversation.kind != api::ConversationKind::Unresolved;
@@ -188,6 +203,10 @@ pub(crate) struct Message {
     #[schema(nullable = false)]
     title: Option<String>,
     sender_id: AccountId,
+    /// Only with `expand`, in the `last_message` of a group. Absent if the caller cannot see the account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    sender: Option<Box<Account>>,
     /// Byte for byte as it was sent. Null unless `kind` is `text` or `edit`, and absent only
     /// after `Prefer: return=minimal`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -259,6 +278,7 @@ impl From<api::Message> for Message {
             account_id: account_id.map(AccountId),
             role: role.map(Role::from),
             title,
+            sender: None,
             sender_id: AccountId(message.sender_id),
             text: Some(text),
             reply_to_sequence: details.reply_to_sequence,

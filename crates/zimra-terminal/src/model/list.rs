@@ -12,7 +12,7 @@ use crate::problem::Result;
 /// One page of a list.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct List<T> {
-    items: Vec<T>,
+    pub(crate) items: Vec<T>,
     /// The `cursor` of the next page, or null on the last page.
     #[schema(required)]
     next_cursor: Option<Cursor>,
@@ -27,7 +27,7 @@ impl<T: From<U>, U> From<Page<U>> for List<T> {
 /// One page of a list that can be refreshed, newest first.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct SyncList<T> {
-    items: Vec<T>,
+    pub(crate) items: Vec<T>,
     /// The `cursor` of the next older page, or null.
     #[schema(required)]
     next_cursor: Option<Cursor>,
@@ -65,6 +65,26 @@ impl From<ListQuery> for PageQuery {
             limit: query.limit.unwrap_or(DEFAULT_PAGE_ITEMS),
         }
     }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct ExpandQuery {
+    /// Whether items include what they refer to: a post its `parent` or `original`, and the last
+    /// message of a group its `sender`.
+    #[param(default = false)]
+    expand: Option<bool>,
+}
+
+impl ExpandQuery {
+    pub(crate) fn is_expanded(&self) -> bool {
+        self.expand == Some(true)
+    }
+}
+
+/// Splits the value of a parameter that is a list with commas.
+pub(crate) fn split_list(text: Option<&str>) -> impl Iterator<Item = &str> {
+    text.unwrap_or_default().split(',').map(str::trim).filter(|item| !item.is_empty())
 }
 
 #[derive(Deserialize, IntoParams)]

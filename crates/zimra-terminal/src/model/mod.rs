@@ -15,7 +15,9 @@ pub(crate) use account::{Account, Credentials, Profile, Session};
 pub(crate) use conversation::{
     Conversation, ConversationEvent, GapEvent, Message, PeerPositionEvent, ReadEvent, Role,
 };
-pub(crate) use list::{List, ListQuery, SyncList, SyncQuery, convert_items};
+pub(crate) use list::{
+    ExpandQuery, List, ListQuery, SyncList, SyncQuery, convert_items, split_list,
+};
 pub(crate) use media::{Attachment, Media, NewAttachment, Purpose, Upload};
 pub(crate) use post::{Feed, Post};
 pub(crate) use scalar::{

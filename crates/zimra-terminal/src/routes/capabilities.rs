@@ -14,15 +14,23 @@ use zimra_protocol::limits;
 const FEATURES: &[&str] = &[
     "attachments",
     "avatars",
+    "backfill_count",
     "backlog_limit",
+    "batch_lookups",
     "edits",
+    "expand",
+    "followers",
+    "likes",
     "minimal_replies",
+    "notifications",
     "positions",
     "push",
     "quotes",
     "reactions",
     "read_sequence",
+    "reposts",
     "resumable_uploads",
+    "search",
 ];
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {

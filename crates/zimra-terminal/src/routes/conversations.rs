@@ -60,19 +60,22 @@ struct ListOptions {
 
 /// Lists the caller's conversations, most recent first.
 #[utoipa::path(
-    get, path = "/v1/conversations", tag = "conversations", params(SyncQuery, ListOptions),
+    get, path = "/v1/conversations", tag = "conversations", params(SyncQuery, ListOptions, model::ExpandQuery),
     responses((status = OK, description = "A page of conversations.", body = SyncList<Conversation>))
 )]
 async fn list_conversations(
     caller: Caller,
     Query(query): Query<SyncQuery>,
     Query(options): Query<ListOptions>,
+    Query(expansion): Query<model::ExpandQuery>,
 ) -> Result<Json<SyncList<Conversation>>> {
     let (position, limit) = (query.get_position()?, query.get_limit());
     let allow_unresolved = options.allow_unresolved.unwrap_or(false);
     let request = ConversationRequest::ListConversations { position, limit, allow_unresolved };
-    let page: SyncPage<api::Conversation> = caller.execute(request).await?;
-    Ok(Json(page.into()))
+    let page: SyncPage<api::Conversation> = caller.clone().execute(request).await?;
+    let mut page = SyncList::from(page);
+    super::expansion::expand_rows(caller, &expansion, &mut page.items).await;
+    Ok(Json(page))
 }
 
 /// Returns a conversation with its members.

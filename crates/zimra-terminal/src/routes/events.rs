@@ -80,6 +80,7 @@ impl EventQuery {
         status = OK, content_type = "text/event-stream",
         description = "Events named `message` (a Message), `read` (a ReadEvent), `conversation` \
             (a ConversationEvent) and `peer_position` (a PeerPositionEvent). \
+            `notification` and `notifications_read` have a NotificationEvent. \
             Without a cursor, `ready` (an empty object) comes first. \
             With `backlog_limit`, `gap` (a GapEvent) names omitted records, and `caught_up` (an empty \
             object) ends the backlog. \
@@ -212,6 +213,12 @@ fn format_event(event: Result<Event, Error>) -> String {
                     read_sequence,
                 }),
             )
+        }
+        EventBody::Notification { sequence } => {
+            ("notification", encode_json(super::NotificationEvent { sequence }))
+        }
+        EventBody::NotificationsRead { sequence } => {
+            ("notifications_read", encode_json(super::NotificationEvent { sequence }))
         }
         EventBody::CaughtUp => ("caught_up", "{}".to_owned()),
     };

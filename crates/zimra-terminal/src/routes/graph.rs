@@ -2,14 +2,16 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use serde::Deserialize;
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use zimra_client::api::{AccountSummary, Page, PostRequest};
+use zimra_client::api::{AccountSummary, Operation, Page, PostRequest};
 use zimra_client::{AccountId, Client};
 
 use super::execute_command;
 use crate::caller::Caller;
-use crate::extract::{EmptyBody, Path, Query};
+use crate::extract::{Body, EmptyBody, Path, Query};
 use crate::model::{Account, List, ListQuery};
 use crate::problem::Result;
 
@@ -21,17 +23,28 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
         .routes(routes!(list_blocks))
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct FollowBody {
+    /// The number of the account's latest posts that enter the feed.
+    #[schema(maximum = 20, default = 20)]
+    backfill_count: Option<u32>,
+}
+
 /// Follows an account, which brings its latest posts into the feed.
 #[utoipa::path(
-    put, path = "/v1/following/{account_id}", tag = "graph",
+    put, path = "/v1/following/{account_id}", tag = "graph", request_body = Option<FollowBody>,
     responses((status = NO_CONTENT, description = "The caller follows the account."))
 )]
 async fn follow_account(
     caller: Caller,
     Path(account_id): Path<AccountId>,
-    _: EmptyBody,
+    Body(body): Body<FollowBody>,
 ) -> Result<StatusCode> {
-    let request = PostRequest::SetFollowing { account_id, is_following: true };
+    let request = match body.backfill_count {
+        Some(backfill_count) => PostRequest::FollowWithBackfill { account_id, backfill_count },
+        None => PostRequest::SetFollowing { account_id, is_following: true },
+    };
     execute_command(caller, request).await
 }
 
@@ -101,6 +114,9 @@ async fn list_blocks(
     request_accounts(caller, PostRequest::ListBlocks { page: query.into() }).await
 }
 
-async fn request_accounts(caller: Caller, request: PostRequest) -> Result<Json<List<Account>>> {
+pub(super) async fn request_accounts(
+    caller: Caller,
+    request: impl Into<Operation>,
+) -> Result<Json<List<Account>>> {
     Ok(Json(caller.execute::<Page<AccountSummary>>(request).await?.into()))
 }

@@ -4,10 +4,13 @@ mod accounts;
 mod annotations;
 mod capabilities;
 mod conversations;
+mod engagement;
 mod events;
+mod expansion;
 mod graph;
 mod media;
 mod messages;
+mod people;
 mod positions;
 mod posts;
 mod push;
@@ -22,6 +25,7 @@ use zimra_client::Client;
 use zimra_client::api::Operation;
 
 pub(crate) use self::accounts::TrustedProxies;
+pub(crate) use self::engagement::NotificationEvent;
 pub(crate) use self::events::SINCE_CURSOR_HEADER;
 use crate::caller::Caller;
 use crate::openapi::{BaseDocument, complete_document};
@@ -34,7 +38,9 @@ pub(crate) fn build_router(client: Client) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(accounts::build_router())
         .merge(graph::build_router())
+        .merge(people::build_router())
         .merge(posts::build_router())
+        .merge(engagement::build_router())
         .merge(conversations::build_router())
         .merge(messages::build_router())
         .merge(annotations::build_router())

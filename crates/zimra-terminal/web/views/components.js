@@ -195,6 +195,14 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
  */
 export async function appendPage(list, path, renderItem, signal) {
 	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
+	appendItems(list, path, renderItem, signal, page);
+}
+
+/**
+ * Like `appendPage`, for a page that is loaded.
+ * @type {AppendItems}
+ */
+export function appendItems(list, path, renderItem, signal, page) {
 	list.append(...page.items.map(renderItem));
 	if (page.next_cursor) {
 		const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;

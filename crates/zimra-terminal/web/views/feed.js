@@ -2,6 +2,7 @@
 
 import {getResource, keepRefreshing, serializeCall} from "../api.js";
 import {updateChildren} from "../dom.js";
+import {refreshLikes} from "../likes.js";
 import {enqueueWrite} from "../outbox.js";
 import {
 	renderButton,
@@ -14,6 +15,7 @@ import {PAGE_POST_COUNT, POSTS_PATH, loadPosts, renderPendingEntries, renderPost
 
 /** `removed_post_ids` covers this many entries. */
 const FEED_ENTRY_COUNT = 200;
+const COUNT_REFRESH_INTERVAL_MS = 15_000;
 
 /** @type {View} */
 export function renderFeed(signal) {
@@ -34,7 +36,7 @@ export function renderFeed(signal) {
 	};
 	const applyChanges = async () => {
 		/** @type {Feed} */
-		const page = await getResource(`/feed?since=${since}`, signal);
+		const page = await getResource(`/feed?since=${since}&expand=true`, signal);
 		const {items, removed_post_ids, since_cursor} = page;
 		posts = [...items, ...posts.filter(({post_id}) => !removed_post_ids.includes(post_id))];
 		// Every removal changes the cursor. Without hidden entries, the feed has all shown posts.
@@ -64,6 +66,29 @@ export function renderFeed(signal) {
 		return refreshPosts();
 	});
 	keepRefreshing(refreshPosts);
+	/** No cursor reports new counts or a deleted parent, so this reads the posts in view again. */
+	const refreshVisiblePosts = async () => {
+		const ids = posts.map(({post_id}) => post_id).filter(id => isInView(`post-${id}`));
+		if (document.hidden || !ids.length) return;
+		/** @type {List<Post>} */
+		const {items} = await getResource(`/posts?ids=${ids}&expand=true`, signal);
+		// Only the feed's own pages say in which order names changed.
+		posts = posts.map(post => {
+			const update = items.find(({post_id}) => post_id === post.post_id);
+			return update ? {...update, author: post.author} : post;
+		});
+		showPosts();
+		await refreshLikes();
+	};
+	// A failure only postpones the new counts.
+	const timer = setInterval(() => refreshVisiblePosts().catch(() => {}), COUNT_REFRESH_INTERVAL_MS);
+	signal.addEventListener("abort", () => clearInterval(timer));
 	const pending = renderPendingEntries(signal, ({path}) => path === POSTS_PATH, refreshPosts);
 	return [renderHeader("Feed"), renderScrollArea(composer, pending, list)];
+}
+
+/** @param {string} elementId */
+function isInView(elementId) {
+	const box = document.getElementById(elementId)?.getBoundingClientRect();
+	return !!box && box.bottom > 0 && box.top < innerHeight;
 }

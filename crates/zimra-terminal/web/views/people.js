@@ -1,9 +1,11 @@
-// Finding an account, and the list of followed accounts.
+// Finding an account, and the lists of followed accounts and of followers.
 
-import {lookUpHandle} from "../api.js";
+import {loadResource, lookUpHandle} from "../api.js";
 import {createElement} from "../dom.js";
 import {
 	appendPage,
+	renderAccountItem,
+	renderAccountRow,
 	renderField,
 	renderForm,
 	renderHeader,
@@ -13,6 +15,8 @@ import {
 	renderSubmitButton,
 } from "./components.js";
 
+const SEARCH_DELAY_MS = 300;
+
 /** @type {View} */
 export function renderPeople(signal) {
 	const search = renderForm(
@@ -21,10 +25,33 @@ export function renderPeople(signal) {
 		renderField("Handle", {name: "handle", required: true, autocapitalize: "none"}),
 		renderSubmitButton("Find"),
 	);
+	const matches = Object.assign(renderList("No handle starts with that."), {hidden: true});
+	let searchController = new AbortController();
+	search.oninput = ({target}) => {
+		searchController.abort();
+		searchController = new AbortController();
+		const searchSignal = AbortSignal.any([signal, searchController.signal]);
+		const [, prefix] = Object(target).value.match(/^\s*@?(\w{3,30})\s*$/) ?? [];
+		Object.assign(matches, {hidden: !prefix, ariaBusy: "true"});
+		const showMatches = async () => {
+			const {items} = await loadResource(`/accounts/search?prefix=${prefix}`, searchSignal);
+			matches.replaceChildren(...items.map((/** @type {Account} */ it) => renderAccountRow(it)));
+			matches.ariaBusy = null;
+		};
+		if (prefix) setTimeout(showMatches, SEARCH_DELAY_MS);
+	};
+	const action = createElement("a", {className: "link", href: "#/followers"}, "Followers");
 	const list = renderList("You do not follow anyone yet.");
 	appendPage(list, "/following", account => renderRelationItem(account, "/following"), signal);
 	return [
-		renderHeader("People"),
-		renderScrollArea(search, createElement("h2", {}, "Following"), list),
+		renderHeader("People", {action}),
+		renderScrollArea(search, matches, createElement("h2", {}, "Following"), list),
 	];
+}
+
+/** @type {View} */
+export function renderFollowers(signal) {
+	const list = renderList("Nobody follows you yet.");
+	appendPage(list, "/followers", (/** @type {Account} */ it) => renderAccountItem(it), signal);
+	return [renderHeader("Followers", {backUrl: "#/people"}), renderScrollArea(list)];
 }

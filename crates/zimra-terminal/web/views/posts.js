@@ -2,11 +2,13 @@
 
 import {MAX_PAGE_ITEMS, callApi, getResource, ignoreNotFound, loadResource} from "../api.js";
 import {Emitter, createElement} from "../dom.js";
-import {entryAcknowledged, listEntries, outboxChanged} from "../outbox.js";
+import {getLikeState, likesChanged, setLiked} from "../likes.js";
+import {enqueueWrite, entryAcknowledged, listEntries, outboxChanged} from "../outbox.js";
 import {isOwnAccount, sessionSignal} from "../session.js";
 import {renderAttachments} from "./attachments.js";
 import {
 	renderAccountRow,
+	renderButton,
 	renderConfirmedButton,
 	renderEntry,
 	renderText,
@@ -15,18 +17,27 @@ import {
 
 export const POSTS_PATH = "/posts";
 export const PAGE_POST_COUNT = 20;
+const MAX_CLOCK_ERROR_MS = 5000;
 
 /** The user deleted a post on this page. */
 export const postDeleted = new Emitter();
 /** A deletion can overtake a page that has the post. */
 const deletedIds = new Set();
+/** @type {Emitter<Post>} A post has got a new element. */
+const postRendered = new Emitter();
+/** @type {WeakMap<Element, Post>} */
+const postsByElement = new WeakMap();
+
+likesChanged.addListener(() => document.querySelectorAll("article").forEach(updateActions));
 
 /**
  * Joins the pages at `path` until they have `minCount` posts, or one is unavailable.
  * @type {LoadPosts}
  */
 export async function loadPosts(path, minCount, signal) {
-	path += `?limit=${Math.min(Math.max(minCount, PAGE_POST_COUNT), MAX_PAGE_ITEMS)}`;
+	// A thread shows the parent of its replies once.
+	const expansion = path.endsWith("/replies") ? "" : "&expand=true";
+	path += `?limit=${Math.min(Math.max(minCount, PAGE_POST_COUNT), MAX_PAGE_ITEMS)}${expansion}`;
 	/** @type {Feed | undefined} */
 	let list;
 	try {
@@ -63,36 +74,106 @@ export function updateAuthor(element, author) {
 	return element;
 }
 
+/** @param {Post} post The actions of a repost without a text concern its original. */
+function getActionTarget(post) {
+	return (!post.text && post.original) || post;
+}
+
+/** @param {Element} element */
+function updateActions(element) {
+	const post = postsByElement.get(element);
+	if (!post) return;
+	const {like_count, repost_count, reply_count, isLiked} = getLikeState(getActionTarget(post));
+	const [replies, like, repost] = element.lastElementChild?.children ?? [];
+	like.ariaPressed = String(isLiked);
+	for (const [index, action] of [replies, like, repost].entries()) {
+		const count = [reply_count, like_count, repost_count][index];
+		const [label] = action.textContent.split(" ");
+		const text = count ? `${label} ${count.toLocaleString()}` : label;
+		if (action.textContent !== text) action.textContent = text;
+	}
+}
+
+/** @param {Post} post */
+function renderReference({parent, original, repost_of}) {
+	const post = parent ?? original;
+	if (!post) return createElement("small", {hidden: !repost_of}, "This post is unavailable.");
+	const name = createElement("bdi", {}, post.author.display_name);
+	const text = post.text + (post.is_truncated ? "…" : "");
+	const link = createElement(
+		"a",
+		{href: `#/post/${post.post_id}`},
+		createElement("small", {}, parent ? "Replying to " : "Reposted from ", name),
+		createElement("p", {dir: "auto"}, text),
+	);
+	return createElement("blockquote", "reference", link, ...renderAttachments(post.attachments));
+}
+
 /**
  * Returns the element of `post`. One that is already on the screen is reused.
  * @param {Post} post
  */
 export function renderPost(post) {
-	const element = findPostElement(post.post_id);
-	if (element) return updateAuthor(element, post.author);
+	const element = findPostElement(post.post_id) ?? createPostElement(post);
+	const previous = postsByElement.get(element);
+	postsByElement.set(element, post);
+	const [before, after] = [previous ?? post, post].map(it => it.parent ?? it.original);
+	if (before?.author.display_name !== after?.author.display_name)
+		element.lastElementChild?.previousElementSibling?.replaceWith(renderReference(post));
+	updateActions(element);
+	if (!previous) postRendered.emit(post);
+	return updateAuthor(element, post.author);
+}
+
+/** @param {Post} post */
+function createPostElement(post) {
 	const deletePost = async () => {
 		await callApi("DELETE", `/posts/${post.post_id}`);
 		findPostElement(post.post_id)?.remove();
 		deletedIds.add(post.post_id);
 		postDeleted.emit();
 	};
+	/** @returns {string} */
+	const getTargetId = () => getActionTarget(postsByElement.get(element) ?? post).post_id;
+	const likeButton = renderButton("Like", "link", () => {
+		setLiked(getTargetId(), likeButton.ariaPressed !== "true");
+	});
+	const repost = () => enqueueWrite({path: POSTS_PATH, body: {text: "", repost_of: getTargetId()}});
+	const href = `#/post/${getActionTarget(post).post_id}`;
 	const footer = createElement(
 		"footer",
 		{},
-		createElement("a", {className: "link", href: `#/post/${post.post_id}`}, "Replies"),
+		createElement("a", {className: "link", href}, "Replies"),
+		likeButton,
+		renderConfirmedButton("Repost", "Repost this for your followers?", repost),
 		post.reply_to &&
 			createElement("a", {className: "link", href: `#/post/${post.reply_to}`}, "Original post"),
 		isOwnAccount(post.author.account_id) &&
 			renderConfirmedButton("Delete", "Delete this post?", deletePost),
 	);
-	return createElement(
+	/** @type {HTMLElement} */
+	const element = createElement(
 		"article",
 		{id: `post-${post.post_id}`, hidden: deletedIds.has(post.post_id)},
 		renderAccountRow(post.author, renderTime(post.created_at)),
 		renderText(post.text),
 		...renderAttachments(post.attachments),
+		renderReference(post),
 		footer,
 	);
+	return element;
+}
+
+/**
+ * A post does not name its key. A wrong match only hides an entry, which is sent regardless.
+ * @param {Post} post
+ * @param {OutboxEntry} entry
+ */
+function isPostOf({author, text, reply_to, repost_of, created_at}, {key, body}) {
+	const keyTime = parseInt(key.replace("-", "").slice(0, 12), 16);
+	const isLater = Date.parse(created_at) > keyTime - MAX_CLOCK_ERROR_MS;
+	const hasTarget = (reply_to ?? repost_of) === (body.reply_to ?? body.repost_of);
+	return isOwnAccount(author.account_id) && text === body.text && hasTarget && isLater;
 }
 
 /**
@@ -103,6 +184,16 @@ export function renderPendingEntries(signal, isShown, refresh) {
 	const container = createElement("div");
 	const sentEntries = new Set();
 	let entries = listEntries().filter(isShown);
+	/** The entries whose posts have arrived before their acknowledgements. */
+	const arrivedKeys = new Set();
+	const listShownEntries = () =>
+		[...sentEntries, ...entries].filter(it => it.refusal || !arrivedKeys.has(it.key));
+	const showEntries = () =>
+		container.replaceChildren(...listShownEntries().map(it => renderEntry(it, "article")));
+	postRendered.addListener(post => {
+		const entry = listShownEntries().find(it => isPostOf(post, it));
+		if (entry && arrivedKeys.add(entry.key)) showEntries();
+	}, signal);
 	const updateEntries = () => {
 		const unsent = listEntries().filter(isShown);
 		for (const entry of entries) {
@@ -112,7 +203,7 @@ export function renderPendingEntries(signal, isShown, refresh) {
 			refresh().finally(() => sentEntries.delete(entry) && updateEntries());
 		}
 		entries = unsent;
-		container.replaceChildren(...[...sentEntries, ...unsent].map(it => renderEntry(it, "article")));
+		showEntries();
 	};
 	outboxChanged.addListener(updateEntries, signal);
 	entryAcknowledged.addListener(async result => {

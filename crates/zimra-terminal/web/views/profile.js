@@ -1,14 +1,21 @@
 // An account's profile and posts.
 
-import {callApi, getResource, ignoreNotFound, retryCall, serializeCall} from "../api.js";
-import {createElement} from "../dom.js";
+import {
+	callApi,
+	generateKey,
+	getResource,
+	ignoreNotFound,
+	keepRefreshing,
+	retryCall,
+	serializeCall,
+} from "../api.js";
+import {createElement, updateChildren} from "../dom.js";
 import {loadFile, prepareFile, uploadFile} from "../files.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {signOut} from "../sign-out.js";
 import {renderFileButton} from "./attachments.js";
 import {
-	appendPage,
 	renderAccountRow,
 	renderButton,
 	renderField,
@@ -19,10 +26,15 @@ import {
 	renderSubmitButton,
 	renderText,
 } from "./components.js";
-import {loadPost, postDeleted, renderPost, updateAuthor} from "./posts.js";
+import {PAGE_POST_COUNT, loadPosts, postDeleted, renderPost, updateAuthor} from "./posts.js";
 import {openConversation} from "./group.js";
 
 const AVATAR_EDGE_PX = 256;
+/** The profile shows an account's older posts, so a follow need not bury the feed in them. */
+const BACKFILL_COUNT = 3;
+
+/** Changes are repeated until they are stored, in order, also after their screen closes. */
+let lastChange = Promise.resolve();
 
 /** @type {View} */
 export function renderProfile(signal, accountId) {
@@ -31,6 +43,8 @@ export function renderProfile(signal, accountId) {
 	const card = createElement("section", "stack profile");
 	/** @type {Profile | undefined} */
 	let profile;
+	/** @type {ReturnType<typeof createEditor> | undefined} */
+	let editor;
 	const loadSummary = serializeCall(async () => {
 		profile = await getResource(`/accounts/${accountId}`, signal).catch(ignoreNotFound);
 		if (!profile) return;
@@ -47,23 +61,43 @@ export function renderProfile(signal, accountId) {
 			return area.replaceChildren(
 				Object.assign(renderList("This account is not available."), {ariaBusy: null}),
 			);
-		const renderActions = isOwnAccount(profile.account_id) ? renderEditor : renderRelations;
-		card.replaceChildren(summary, renderActions(profile, changeProfile, signal));
+		if (isOwnAccount(profile.account_id)) editor ??= createEditor(changeProfile);
+		editor?.showProfile(profile);
+		updateChildren(card, [
+			summary,
+			editor?.form ?? renderRelations(profile, changeProfile, signal),
+		]);
 	};
 	/** @type {ChangeProfile} */
-	const changeProfile = (method, path, body) => callApi(method, path, body).then(loadCard);
+	const changeProfile = async (method, path, body) => {
+		const key = generateKey();
+		const sendChange = () => retryCall(() => callApi(method, path, body, {key}));
+		await (lastChange = lastChange.then(sendChange, sendChange));
+		await loadCard();
+	};
 	const posts = renderList("No posts yet.");
 	const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
-	// Unlike `loadCard`, this leaves what the user has typed.
+	let minCount = 0;
+	const moreButton = renderButton("Show more", "link more", () => {
+		minCount = posts.querySelectorAll("article").length + PAGE_POST_COUNT;
+		return refreshPosts();
+	});
+	// No cursor reports a deleted post, so only those that the latest load returns are shown.
+	const refreshPosts = serializeCall(async () => {
+		const list = await loadPosts(`/accounts/${accountId}/posts`, minCount, signal);
+		if (!list) return;
+		posts.ariaBusy = null;
+		updateChildren(posts, [
+			...list.items.map(renderPost),
+			...(list.next_cursor ? [moreButton] : []),
+		]);
+	}, signal);
 	postDeleted.addListener(loadSummary, signal);
-	entryAcknowledged.addListener(async result => {
-		if (!isOwn || !("post_id" in result)) return;
-		const post = await loadPost(result, signal);
-		if (post && !posts.children.namedItem(`post-${post.post_id}`)) posts.prepend(renderPost(post));
-		loadSummary();
+	entryAcknowledged.addListener(result => {
+		if (isOwn && "post_id" in result) refreshPosts().then(loadSummary);
 	}, signal);
 	loadCard();
-	appendPage(posts, `/accounts/${accountId}/posts`, renderPost, signal).catch(ignoreNotFound);
+	keepRefreshing(refreshPosts);
 	// Sign out must not wait for an answer from the terminal.
 	const action = isOwn ? renderButton("Sign out", "link", signOut) : undefined;
 	return [renderHeader("Profile", {action}), area];
@@ -94,7 +128,9 @@ function renderCounts(profile) {
 /** @type {RenderActions} */
 function renderRelations({account_id, following, blocked}, changeProfile, signal) {
 	const toggleFollow = () =>
-		changeProfile(following ? "DELETE" : "PUT", `/following/${account_id}`);
+		following
+			? changeProfile("DELETE", `/following/${account_id}`)
+			: changeProfile("PUT", `/following/${account_id}`, {backfill_count: BACKFILL_COUNT});
 	const toggleBlock = () => changeProfile(blocked ? "DELETE" : "PUT", `/blocks/${account_id}`);
 	return createElement(
 		"div",
@@ -105,34 +141,53 @@ function renderRelations({account_id, following, blocked}, changeProfile, signal
 	);
 }
 
-/** @type {RenderActions} */
-function renderEditor(profile, changeProfile) {
-	const bioInput = createElement("textarea", {name: "bio", value: profile.bio, dir: "auto"});
-	/** @type {Record<string, string>} The input has normalized the bio's line breaks. */
-	const initialFields = {display_name: profile.display_name, bio: bioInput.value};
+/**
+ * Returns the form of the own profile. It stays on the screen, so no update erases what is typed.
+ * @param {ChangeProfile} changeProfile
+ */
+function createEditor(changeProfile) {
+	const nameField = renderField("Name", {name: "display_name", dir: "auto"});
+	const nameInput = /** @type {HTMLInputElement} */ (nameField.lastElementChild);
+	const bioInput = createElement("textarea", {name: "bio", dir: "auto"});
+	/** @type {Record<string, string | undefined>} What each input had when it was last filled or saved. */
+	const savedFields = {display_name: "", bio: ""};
 	const path = "/accounts/me/avatar";
 	const photoButton = renderFileButton("Change photo", "image/*", async source => {
 		const file = await prepareFile(source, AVATAR_EDGE_PX);
 		await changeProfile("PUT", path, {media_id: await retryCall(() => uploadFile(file, "avatar"))});
 	});
-	return renderForm(
+	const removeButton = renderButton("Remove photo", "link", () => changeProfile("DELETE", path));
+	const form = renderForm(
 		"stack",
-		fields => {
+		async fields => {
 			// Another device may have changed the other fields.
-			const changes = Object.entries(fields).filter(([name, text]) => text !== initialFields[name]);
-			// A request that fails may still be saved, so the next one has these fields too.
-			changes.forEach(([name]) => delete initialFields[name]);
-			return changeProfile("PATCH", "/accounts/me", Object.fromEntries(changes));
+			const changes = Object.entries(fields).filter(([name, text]) => text !== savedFields[name]);
+			changes.forEach(([name, text]) => (savedFields[name] = text));
+			await changeProfile("PATCH", "/accounts/me", Object.fromEntries(changes)).catch(error => {
+				changes.forEach(([name]) => delete savedFields[name]);
+				throw error;
+			});
 		},
-		renderField("Name", {name: "display_name", value: profile.display_name, dir: "auto"}),
+		nameField,
 		createElement("label", {}, "Bio", bioInput),
 		createElement(
 			"div",
 			"actions",
 			renderSubmitButton("Save"),
 			photoButton,
-			profile.avatar && renderButton("Remove photo", "link", () => changeProfile("DELETE", path)),
+			removeButton,
 			createElement("a", {className: "link", href: "#/settings"}, "Settings"),
 		),
 	);
+	/** @param {Profile} profile */
+	const showProfile = profile => {
+		removeButton.hidden = !profile.avatar;
+		for (const input of [nameInput, bioInput]) {
+			if (input.value !== savedFields[input.name]) continue;
+			input.value = input === bioInput ? profile.bio : profile.display_name;
+			// The input has normalized the line breaks.
+			savedFields[input.name] = input.value;
+		}
+	};
+	return {form, showProfile};
 }

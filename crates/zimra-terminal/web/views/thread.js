@@ -3,6 +3,7 @@
 import {getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
 import {createElement, updateChildren} from "../dom.js";
 import {enqueueWrite, entryAcknowledged} from "../outbox.js";
+import {getPreviousUrl} from "../scroll.js";
 import {
 	renderButton,
 	renderComposer,
@@ -27,9 +28,10 @@ export function renderThread(signal, postId) {
 	const newReplies = createElement("div", "new-replies");
 	const heading = createElement("h2", {}, "Replies");
 	const section = createElement("section", {hidden: true}, heading, replies, newReplies);
-	const composer = renderComposer("Write a reply", "Reply", (text, files) =>
-		enqueueWrite({path: POSTS_PATH, body: {text, reply_to: postId}, files}),
-	);
+	const composer = renderComposer("Write a reply", "Reply", (text, files) => {
+		enqueueWrite({path: POSTS_PATH, body: {text, reply_to: postId}, files});
+		pending.scrollIntoView({block: "end"});
+	});
 	const postIds = [postId];
 	let minCount = 0;
 	const moreButton = renderButton("Show more", "link more", () => {
@@ -41,10 +43,13 @@ export function renderThread(signal, postId) {
 		const [post, ...ownReplies] = await Promise.all(
 			[...new Set(postIds)]
 				.filter(isUnlisted)
-				.map(id => getResource(`/posts/${id}`, signal).catch(ignoreNotFound)),
+				.map(id => `/posts/${id}${id === postId ? "?expand=true" : ""}`)
+				.map(path => getResource(path, signal).catch(ignoreNotFound)),
 		);
 		parent.ariaBusy = null;
-		section.hidden = composer.hidden = !post;
+		section.hidden = !post;
+		// The user can still copy a draft.
+		composer.hidden = !post && !composer.querySelector("textarea")?.value;
 		updateChildren(parent, post ? [renderPost(post)] : []);
 		const unlisted = ownReplies.filter(reply => reply && isUnlisted(reply.post_id));
 		updateChildren(newReplies, unlisted.map(renderPost));
@@ -63,13 +68,10 @@ export function renderThread(signal, postId) {
 	postDeleted.addListener(refreshPost, signal);
 	// Only the replies may be unreachable.
 	[refreshPost, refreshReplies].forEach(keepRefreshing);
+	const pending = renderPendingEntries(signal, ({body}) => body.reply_to === postId, refreshPost);
 	return [
-		renderHeader("Post", {backUrl: "#/feed"}),
-		renderScrollArea(
-			parent,
-			section,
-			renderPendingEntries(signal, ({body}) => body.reply_to === postId, refreshPost),
-		),
+		renderHeader("Post", {backUrl: getPreviousUrl()}),
+		renderScrollArea(parent, section, pending),
 		composer,
 	];
 }

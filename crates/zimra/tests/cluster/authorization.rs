@@ -34,6 +34,8 @@ const CASES: &str = r#"
 401 401 401 401 401 401 401  DELETE /v1/accounts/me {"password": "wrong password"}
 400 204 204 204 403 401 401  PUT /v1/following/$owner
 200 200 200 200 200 401 401  GET /v1/following
+200 200 200 200 200 401 401  GET /v1/followers
+200 200 200 200 200 401 401  GET /v1/accounts/search?prefix=own
 204 204 204 204 204 401 401  DELETE /v1/following/$owner
 204 204 204 204 204 401 401  PUT /v1/blocks/$guest
 200 200 200 200 200 401 401  GET /v1/blocks
@@ -43,6 +45,14 @@ const CASES: &str = r#"
 200 200 200 200 200 401 401  GET /v1/posts/$post
 200 200 200 200 200 401 401  GET /v1/posts/$post/replies
 200 200 200 200 200 401 401  GET /v1/accounts/$owner/posts
+200 200 200 200 200 401 401  GET /v1/posts?ids=$post&expand=true
+200 200 200 200 200 401 401  GET /v1/accounts?ids=$owner&handles=member
+201 201 201 201 403 401 401  POST /v1/posts {"repost_of": "$post"}
+204 204 204 204 403 401 401  PUT /v1/posts/$post/like
+204 204 204 204 204 401 401  DELETE /v1/posts/$post/like
+200 200 200 200 200 401 401  GET /v1/likes
+200 200 200 200 200 401 401  GET /v1/notifications
+204 204 204 204 204 401 401  PUT /v1/notifications/read {"sequence": 0}
 204 403 403 403 403 401 401  DELETE /v1/posts/$post
 200 200 200 200 200 401 401  GET /v1/feed
 400 201 201 201 201 401 401  POST /v1/conversations {"member_ids": ["$owner"]}

@@ -21,6 +21,17 @@ const CASES: &str = r#"
 413 too_large body POST /v1/posts $long_body
 400 invalid_request replyTo POST /v1/posts {"text": "a", "replyTo": "a"}
 400 invalid_request reply_to POST /v1/posts {"text": "a", "reply_to": "a"}
+400 invalid_request repost_of POST /v1/posts {"reply_to": "$unknown_id", "repost_of": "$unknown_id"}
+404 not_found repost_of POST /v1/posts {"repost_of": "$unknown_id"}
+404 not_found - PUT /v1/posts/$unknown_id/like
+400 invalid_request ids GET /v1/posts
+400 invalid_request prefix GET /v1/accounts/search?prefix=ab
+400 invalid_request limit GET /v1/accounts/search?prefix=abc&limit=21
+400 invalid_request backfill_count PUT /v1/following/$unknown_id {"backfill_count": 21}
+409 handle_taken handle POST /v1/accounts {"handle": "Support", "password": "12345678"}
+400 invalid_request expand GET /v1/feed?expand=parents
+400 invalid_request sequence PUT /v1/notifications/read {"sequence": 1}
+400 invalid_request sequence PUT /v1/notifications/read {"sequence": null}
 400 invalid_request member_ids POST /v1/conversations {"member_ids": [1]}
 400 invalid_request member_ids POST /v1/conversations {"member_ids": []}
 400 invalid_request sequence PUT $conversation/read {"sequence": -1}

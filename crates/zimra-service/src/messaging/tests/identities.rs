@@ -75,6 +75,13 @@ fn stored_results_match_their_golden_file() {
             CreatePost { text: text(), reply_to: Some(post_id), attachments: Vec::new() }.into(),
         ),
         ("set_following", SetFollowing { account_id, is_following: true }.into()),
+        ("set_liked", PostRequest::SetLiked { post_id, is_liked: true }.into()),
+        ("repost", PostRequest::Repost { post_id, text: text() }.into()),
+        ("read_notifications", PostRequest::MarkNotificationsRead { sequence: 9 }.into()),
+        (
+            "follow_with_backfill",
+            PostRequest::FollowWithBackfill { account_id, backfill_count: 3 }.into(),
+        ),
         ("set_blocked", SetBlocked { account_id, is_blocked: false }.into()),
         (
             "send_message",

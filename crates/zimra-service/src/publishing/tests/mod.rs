@@ -1,10 +1,12 @@
 //! Tests of every `PostRequest` on the in-memory cluster, and the helpers that they share.
 
+mod engagement;
 mod evicted_posts;
 mod fan_out;
 mod feed_contents;
 mod feeds;
 mod model;
+mod people;
 mod posts;
 mod reconciliation;
 mod recovery;

@@ -28,6 +28,8 @@ struct ModelAccount {
     feed: VecDeque<(usize, usize)>,
     /// By author, the index of the first post that the latest follow delivered.
     first_indexes: [usize; USER_COUNT],
+    /// By author, the index of the first post after the latest follow.
+    arrival_indexes: [usize; USER_COUNT],
     /// The entries that a follow removed and did not deliver again.
     replaced: BTreeSet<(usize, usize)>,
     /// The `since_cursor` of an app that only refreshes, and the posts that it shows.
@@ -111,6 +113,7 @@ impl Simulation<'_> {
         let first_index = live.take(BACKFILL_POST_COUNT as usize).last().unwrap_or(post_count);
         let account = &mut self.accounts[reader];
         account.first_indexes[author] = first_index;
+        account.arrival_indexes[author] = post_count;
         account.replaced.extend(account.feed.iter().filter(|entry| entry.0 == author));
         account.replaced.retain(|entry| entry.0 != author || entry.1 < first_index);
         account.feed.retain(|entry| entry.0 != author);
@@ -166,7 +169,12 @@ impl Simulation<'_> {
         let (retained, evicted) = posts.split_at(expected.len().min(posts.len()));
         let actual = retained.iter().map(|it| (it.text.clone(), it.author.display_name.clone()));
         assert_eq!(Vec::from_iter(actual), expected, "feed of user {reader}");
-        assert!(evicted.is_empty() || expected.len() <= MAX_FEED_ENTRIES / 2);
+        let arrivals = account.feed.iter().filter(|&&(author, post_index)| {
+            (author == reader || account.following.contains(&author))
+                && post_index >= account.arrival_indexes[author]
+                && self.accounts[author].posts[post_index].1.is_some()
+        });
+        assert!(evicted.is_empty() || arrivals.count() <= MAX_FEED_ENTRIES / 2);
         self.check_evicted_posts(reader, evicted);
         self.check_refreshes(reader, retained);
     }

@@ -1,6 +1,7 @@
 //! The posts that continue a feed whose ring holds mostly hidden entries.
 //!
-//! One author's flood evicts every other entry, and a block then hides the flood. The evicted posts
+//! One author's flood evicts every other entry, and a block then hides the flood. Many follows
+//! in a row evict them too, with older posts. The evicted posts
 //! need no storage: by the ring's invariant, they are each source's posts before its oldest entry,
 //! back to the first one that its follow delivered.
 
@@ -10,14 +11,14 @@ use std::ops::Range;
 use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey};
 
-use super::{Feed, FollowHistory, PostVersion, RING_CAPACITY, Source};
+use super::{Feed, FollowHistories, PostVersion, RING_CAPACITY, Source};
 use crate::publishing::AuthorHead;
 use crate::recovery::POST_NUMBER_BITS;
 
 /// The evicted posts of a feed, which may be deleted. In their order, the sources take turns, each
 /// with its newest post first.
 pub struct EvictedPosts {
-    /// The number of hidden entries, and so of the posts that may continue the feed.
+    /// The number of entries that make the feed sparse, and so of the posts that may continue the feed.
     pub max_post_count: usize,
     /// The visible entries, oldest first, each with the last boundary at which the ring holds it.
     pub next_evictions: Vec<(u64, PostVersion)>,
@@ -55,14 +56,26 @@ impl EvictedPosts {
 }
 
 impl Feed {
-    /// Returns whether the ring has evicted entries, and most of those that it holds are hidden.
-    pub fn is_sparse(&self) -> bool {
+    /// Returns whether the ring has evicted entries, and most of those that it holds are hidden or at
+    /// the positions `backfills`.
+    pub fn is_sparse(&self, backfills: &[Range<u64>]) -> bool {
         self.newest_position > RING_CAPACITY
-            && self.list_visible_posts(0).nth(MAX_FEED_ENTRIES / 2).is_none()
+            && self.count_arrivals(backfills) <= MAX_FEED_ENTRIES / 2
+    }
+
+    /// Counts the visible entries that are not at the positions `backfills`.
+    fn count_arrivals(&self, backfills: &[Range<u64>]) -> usize {
+        let positions = self.list_visible_posts(0).map(|(position, _)| position);
+        positions.filter(|position| !backfills.iter().any(|it| it.contains(position))).count()
     }
 
     /// Returns the evicted posts of the visible sources. `owner` has the first turn.
-    pub fn list_evicted_posts(&self, owner: AccountKey, history: &FollowHistory) -> EvictedPosts {
+    pub fn list_evicted_posts(
+        &self,
+        owner: AccountKey,
+        histories: &FollowHistories,
+    ) -> EvictedPosts {
+        let history = histories.get_history(owner.index);
         let retained_counts = self.count_retained_posts();
         let sources = self.list_sources().filter(|(_, source)| source.is_visible());
         let mut sources = Vec::from_iter(sources.map(|(slot, source)| {
@@ -81,7 +94,9 @@ impl Feed {
                     .then_some((boundary, PostVersion { post, revision: source.revision }))
             }));
         next_evictions.reverse();
-        let max_post_count = MAX_FEED_ENTRIES - next_evictions.len();
+        let backfills =
+            if self.is_sparse(&[]) { &[] } else { histories.get_backfills(owner.index) };
+        let max_post_count = MAX_FEED_ENTRIES - self.count_arrivals(backfills);
         EvictedPosts { max_post_count, next_evictions, sources }
     }
 

@@ -9,7 +9,6 @@ use zimra_protocol::{AccountKey, PostKey};
 
 use super::{FormerEntries, PackedRows};
 use crate::Table;
-use crate::checkpoint::checkpoint_fields;
 
 /// The posts whose entries a follow removed, or their author's forced recovery hid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,16 +32,32 @@ pub(in crate::publishing) struct Backfill {
 /// The history of each feed in which a follow has skipped or replaced a post.
 #[derive(Default)]
 pub struct FollowHistories {
-    by_account: Table<u32, FollowHistory>,
+    pub(crate) by_account: Table<u32, FollowHistory>,
+    /// By account index, the positions of the entries that its latest follows delivered.
+    pub(crate) backfills: Table<u32, Vec<Range<u64>>>,
 }
-
-checkpoint_fields!(FollowHistories { by_account });
 
 impl FollowHistories {
     /// Returns the history of the account `index`.
     pub fn get_history(&self, index: u32) -> &FollowHistory {
         static EMPTY_HISTORY: LazyLock<FollowHistory> = LazyLock::new(FollowHistory::default);
         self.by_account.get(&index).unwrap_or_else(|| &EMPTY_HISTORY)
+    }
+
+    /// Returns the positions in the feed of the account `index` that follows have filled.
+    pub fn get_backfills(&self, index: u32) -> &[Range<u64>] {
+        self.backfills.get(&index).map_or(&[], Vec::as_slice)
+    }
+
+    pub(in crate::publishing) fn record_positions(&mut self, index: u32, positions: Range<u64>) {
+        if !positions.is_empty() {
+            let backfills = self.backfills.get_or_default(index);
+            backfills.retain(|earlier| earlier.end + MAX_FEED_ENTRIES as u64 > positions.end);
+            match backfills.last_mut().filter(|last| last.end == positions.start) {
+                Some(last) => last.end = positions.end,
+                None => backfills.push(positions),
+            }
+        }
     }
 
     pub(in crate::publishing) fn record_backfill(&mut self, index: u32, backfill: Backfill) {

@@ -229,11 +229,11 @@ impl Feed {
         self.newest_position
     }
 
-    /// Activates `author`, which is not an active source, and delivers its latest posts.
+    /// Activates `author`, which is not an active source, and delivers its latest `post_count` posts.
     pub(super) fn activate_source(
         &mut self,
         author: AccountKey,
-        head: &AuthorHead,
+        (head, post_count): (&AuthorHead, u32),
         former_entries: FormerEntries,
     ) -> Backfill {
         let (slot, mut source) = self.find_source(author).unwrap_or_else(|| {
@@ -249,7 +249,7 @@ impl Feed {
             head
         };
         let last_skipped = match former_entries {
-            FormerEntries::ReplaceAndRecord => head.find_last_skipped(BACKFILL_POST_COUNT),
+            FormerEntries::ReplaceAndRecord => head.find_last_skipped(post_count),
             _ => head.sequence.saturating_sub(BACKFILL_POST_COUNT),
         };
         let replacement = self.build_replacement(slot.into(), source);

@@ -86,7 +86,7 @@ mod tests {
             feeds.activate_source(
                 0,
                 author,
-                &head,
+                (&head, crate::publishing::BACKFILL_POST_COUNT),
                 FormerEntries::ReplaceAndRecord,
                 &mut histories,
             );
