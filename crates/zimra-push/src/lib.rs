@@ -177,7 +177,7 @@ fn build_request(
             "unread_count": item.unread_count,
         })
     }));
-    let body = serde_json::json!({ "conversations": conversations });
+    let body = serde_json::json!({ "conversations": conversations, "notification_count": content.notification_count });
     let mut request = builder.with_valid_duration(TIME_TO_LIVE).build(body.to_string())?;
     request.headers_mut().insert(header::AUTHORIZATION, authorization);
     request.headers_mut().insert("urgency", HeaderValue::from_static("high"));

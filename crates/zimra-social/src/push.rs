@@ -40,7 +40,7 @@ define_requests! {
     }
 }
 
-/// An account with a subscription has received an unread message.
+/// An account with a subscription has received an unread message or a notification.
 #[derive(Debug)]
 pub struct Effect {
     /// The account.

@@ -20,12 +20,15 @@ worker.addEventListener("notificationclick", event => {
 	event.waitUntil(worker.clients.openWindow(event.notification.data));
 });
 
-/** @param {{conversations: {conversation_id: string, unread_count: number}[]}} push */
-function showPush({conversations}) {
+/** @param {{conversations: {conversation_id: string, unread_count: number}[], notification_count: number}} push */
+function showPush({conversations, notification_count: count}) {
 	const notifications = conversations.map(({conversation_id: tag, unread_count: count}) => {
 		const body = `${count} unread message${count > 1 ? "s" : ""}`;
 		return {body, tag, renotify: true, data: `/#/chat/${tag}`};
 	});
+	const body = `${count} unread notification${count > 1 ? "s" : ""}`;
+	if (count)
+		notifications.push({body, tag: "notifications", renotify: true, data: "/#/notifications"});
 	return Promise.all(notifications.map(it => worker.registration.showNotification("Zimra", it)));
 }
 

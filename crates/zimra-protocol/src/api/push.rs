@@ -37,6 +37,8 @@ pub struct PushStatus {
 pub struct PushContent {
     /// The conversations with new unread messages, most recently active first.
     pub conversations: Vec<UnreadConversation>,
+    /// The number of unread notifications if there is a new one, and otherwise 0.
+    pub notification_count: u64,
 }
 
 /// One conversation of a [`PushContent`].

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{PushContent, PushSubscription, UnreadConversation};
 use zimra_protocol::limits::{MAX_PUSH_CONVERSATIONS, MAX_PUSH_SUBSCRIPTIONS, PUSH_INTERVAL};
 use zimra_protocol::{AccountKey, CellId, Error, PUSH_TIMEOUT, Priority, PushResult, SessionKey};
+use zimra_social::engagement::count_new_notifications;
 use zimra_social::push::{Effect, ExpireSubscription};
 
 use crate::{CallOptions, Service};
@@ -155,14 +156,17 @@ pub(super) fn build_push(service: &Service, cell: CellId, call: &BuildPush) -> R
         let item = UnreadConversation { conversation_id, last_sequence, unread_count };
         (unread_count > 0).then_some((row.activity_position, item))
     }));
-    if rows.is_empty() || state.accounts.get_visible(owner.index).is_none() {
+    let notification_count = count_new_notifications(&state, owner, call.position);
+    if rows.is_empty() && notification_count == 0
+        || state.accounts.get_visible(owner.index).is_none()
+    {
         return Ok(Push::default());
     }
     rows.sort_unstable_by_key(|it| it.0);
     let conversations =
         rows.into_iter().rev().take(MAX_PUSH_CONVERSATIONS).map(|it| it.1).collect();
     let recipients = state.push.list_subscriptions(owner.index).to_vec();
-    Ok(Push { recipients, content: PushContent { conversations } })
+    Ok(Push { recipients, content: PushContent { conversations, notification_count } })
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

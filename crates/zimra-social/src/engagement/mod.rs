@@ -26,7 +26,9 @@ pub use counts::{
 };
 pub(crate) use counts::{list_changed_counts, record_link};
 pub use mentions::{PendingMentions, ResolveMentions};
-pub use notifications::{FlushNotifications, MarkNotificationsRead, StoredNotification};
+pub use notifications::{
+    FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
+};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Table, define_requests, publishing};

@@ -55,6 +55,18 @@ impl Engagement {
     }
 }
 
+/// Counts the unread notifications of `owner`, or returns 0 if none has arrived after `position` of its inbox.
+pub fn count_new_notifications(state: &CellState, owner: AccountKey, position: u64) -> u64 {
+    // The changes of a busy account may have left its log.
+    let has_new =
+        state.messaging.inboxes.list_changes(owner, position).map_or(true, |mut changes| {
+            changes.any(|change| change.kind == ChangeKind::Notification)
+        });
+    let last_sequence = state.streams.get_last_sequence(StreamKey::Notifications(owner));
+    u64::from(has_new)
+        * last_sequence.saturating_sub(state.engagement.get_read_sequence(owner.index))
+}
+
 pub(super) fn add_notification(
     state: &mut CellState,
     index: u32,
@@ -104,6 +116,10 @@ fn append_notification(
     let body = Body::Payload(codec::encode(&StoredNotification { kind, actor_count, post }));
     let record = Record { sender, idempotency_key: None, created_at, body };
     let sequence = state.streams.push_record(StreamKey::Notifications(owner), &record);
+    if !state.push.list_subscriptions(index).is_empty() {
+        let position = state.messaging.inboxes.get_last_position(owner);
+        effects.push(crate::Effect::Push(crate::push::Effect { index, position }));
+    }
     state.messaging.inboxes.log_account_change(owner, ChangeKind::Notification, sequence, effects);
 }
 

@@ -53,6 +53,23 @@ fn collect_pushes(cluster: &TestCluster, duration: Duration) -> Vec<String> {
 }
 
 #[test]
+fn new_notification_is_pushed_once() {
+    let cluster = create_push_cluster();
+    let (reader, sender, id) = create_far_pair(&cluster);
+    subscribe_at(reader, "closed");
+    let collect_counts = || {
+        cluster.advance_time(2 * PUSH_INTERVAL);
+        Vec::from_iter(cluster.take_pushes().into_iter().map(|it| it.1.notification_count))
+    };
+    sender
+        .execute(PostRequest::SetFollowing { account_id: reader.id, is_following: true })
+        .unwrap();
+    assert_eq!(collect_counts(), [1]);
+    sender.send_text(id, "text").unwrap();
+    assert_eq!(collect_counts(), [0]);
+}
+
+#[test]
 fn only_sessions_without_a_stream_get_a_push() {
     for is_reader_far in [false, true] {
         let cluster = create_push_cluster();
