@@ -46,7 +46,7 @@ impl LargeGroups {
     ) -> Result<Self, String> {
         let locations = &simulation.parameters.locations;
         let (home, corner) = (locations[0], locations[locations.len() - 1]);
-        let (_, admin) = create_account(simulation, "admin".into(), home).await?;
+        let (_, admin) = create_account(simulation, "group_admin".into(), home).await?;
         let sign_ups = stream::iter(1..MAX_GROUP_MEMBERS).map(|index| {
             let cell_index = index % cell_count;
             let [north, east] = [cell_index / GRID_WIDTH, cell_index % GRID_WIDTH]
