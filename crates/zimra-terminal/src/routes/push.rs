@@ -14,7 +14,7 @@ use zimra_protocol::{Error, ErrorCode};
 
 use super::execute_command;
 use crate::caller::Caller;
-use crate::extract::Body;
+use crate::extract::{Body, EmptyBody};
 use crate::problem::Result;
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
@@ -98,6 +98,6 @@ async fn subscribe_to_push(
     delete, path = "/v1/push", tag = "events",
     responses((status = NO_CONTENT, description = "The session has no subscription."))
 )]
-async fn unsubscribe_from_push(caller: Caller) -> Result<StatusCode> {
+async fn unsubscribe_from_push(caller: Caller, _: EmptyBody) -> Result<StatusCode> {
     execute_command(caller, AccountRequest::SetPushSubscription { subscription: None }).await
 }
