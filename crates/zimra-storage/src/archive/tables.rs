@@ -19,7 +19,7 @@ use crate::verification::read_from_disk;
 /// Every read sees the latest batch, so no older value of a key is kept for a snapshot.
 pub(super) const LATEST: SeqNo = SeqNo::MAX;
 /// Most satellites are nearly idle, so the store relies on the operating system's page cache.
-const BLOCK_CACHE_BYTES: u64 = 256 * 1024;
+const BLOCK_CACHE_BYTES: u64 = 64 * 1024;
 /// A compaction of the flushed tables rewrites the first level, which holds four tables.
 pub(super) const TABLE_BYTES: u64 = 8 * 1024 * 1024;
 /// `lsm_tree` starts that at this many flushed tables. Small ones wait for one of the other two bounds.
