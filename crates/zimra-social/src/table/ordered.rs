@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use thin_vec::ThinVec;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{
@@ -18,15 +19,16 @@ use crate::{PrefetchBatch, prefetch_value, prefetch_values};
 /// A search within a page first selects a group of this many keys.
 const SEARCH_GROUP_LENGTH: usize = PAGE_CAPACITY.isqrt();
 
-/// A copy-on-write map in key order. An empty table allocates nothing.
+/// A copy-on-write map in key order. An empty table allocates nothing, and takes three words: a cell has
+/// about a hundred tables, and most are empty.
 ///
 /// It uses no hash, so users may choose its keys and replicated state may depend on its order.
 #[derive(Clone, Debug)]
 pub struct Table<K, V> {
     /// `separators[i]` is greater than all keys of `pages[i]`, and at most those of `pages[i + 1]`.
-    separators: Vec<K>,
+    separators: ThinVec<K>,
     /// No page is empty.
-    pages: Vec<Arc<Page<K, V>>>,
+    pages: ThinVec<Arc<Page<K, V>>>,
     len: usize,
 }
 
@@ -64,7 +66,7 @@ type Position = (usize, usize);
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { separators: Vec::new(), pages: Vec::new(), len: 0 }
+        Self { separators: ThinVec::new(), pages: ThinVec::new(), len: 0 }
     }
 }
 
