@@ -2,8 +2,8 @@
 //!
 //! A busy worker mostly waits for cache misses, and huge pages shorten each. But they would multiply
 //! an idle satellite's memory, and the first access to one takes milliseconds in a virtual machine.
-//! So a background thread keeps a reserve of mapped huge pages among the free memory of each large
-//! arena, which jemalloc uses before it maps more.
+//! So while the process is busy, a background thread keeps a reserve of mapped huge pages among the free
+//! memory of each large arena, which jemalloc uses before it maps more.
 
 use std::convert::Infallible;
 use std::thread;
@@ -12,10 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
+use rustix::time::{ClockId, clock_gettime};
 use tikv_jemalloc_ctl::{Access, AsName, epoch};
 
 const MIB: usize = 1 << 20;
-/// An arena is large from this many bytes in use, until it has half as many.
+/// The process is busy from this load, until it has a quarter of it. Below, mapping huge pages takes
+/// as much CPU time as they save.
+const BUSY_LOAD_CORES: f64 = 0.2;
+/// A busy process's arena is large from this many bytes in use, until it has half as many.
 const LARGE_ARENA_BYTES: usize = 32 * MIB;
 /// The reserve has one page for each `LARGE_ARENA_BYTES` in use, up to this many. An arena that grows
 /// by more in one `LARGE_HEAP_INTERVAL` gets small pages for the rest.
@@ -44,8 +48,9 @@ pub(crate) fn start_thread() -> Result<()> {
 }
 
 fn maintain_arenas() -> Result<Infallible> {
-    let mut arenas = Vec::new();
+    let (mut arenas, mut meter) = (Vec::new(), LoadMeter::new(Instant::now(), read_cpu_time()?));
     loop {
+        meter.record_sample(Instant::now(), read_cpu_time()?);
         epoch::advance()?;
         let new_indexes = arenas.len() as u32..tikv_jemalloc_ctl::arenas::narenas::read()?;
         arenas.extend(new_indexes.map(|index| Arena {
@@ -54,7 +59,7 @@ fn maintain_arenas() -> Result<Infallible> {
             excess_start: None,
         }));
         let had_large_arena = arenas.iter().any(|arena| arena.is_large);
-        let used_bytes = arenas.iter_mut().map(Arena::maintain).sum::<Result<usize>>()?;
+        let used_bytes = arenas.iter_mut().map(|it| it.maintain(meter.is_busy)).sum::<Result<usize>>()?;
         let has_large_arena = arenas.iter().any(|arena| arena.is_large);
         if had_large_arena && !has_large_arena {
             // The kernel would refill every former huge page in which one small page is still used.
@@ -68,6 +73,31 @@ fn maintain_arenas() -> Result<Infallible> {
     }
 }
 
+fn read_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ProcessCPUTime).try_into()?)
+}
+
+struct LoadMeter {
+    sampled_at: Instant,
+    cpu_time: Duration,
+    is_busy: bool,
+}
+
+impl LoadMeter {
+    fn new(now: Instant, cpu_time: Duration) -> Self {
+        Self { sampled_at: now, cpu_time, is_busy: false }
+    }
+
+    fn record_sample(&mut self, now: Instant, cpu_time: Duration) {
+        let interval = now - self.sampled_at;
+        if interval >= SMALL_HEAP_INTERVAL {
+            let load_cores = (cpu_time - self.cpu_time).div_duration_f64(interval);
+            let is_busy = load_cores >= BUSY_LOAD_CORES / if self.is_busy { 4.0 } else { 1.0 };
+            *self = Self { sampled_at: now, cpu_time, is_busy };
+        }
+    }
+}
+
 struct Arena {
     index: u32,
     is_large: bool,
@@ -77,10 +107,10 @@ struct Arena {
 
 impl Arena {
     /// Refills the reserve if the arena is large, and returns its bytes in use.
-    fn maintain(&mut self) -> Result<usize> {
+    fn maintain(&mut self, is_busy: bool) -> Result<usize> {
         let used_bytes = self.measure_bytes("pactive");
         let was_large = self.is_large;
-        self.is_large = used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
+        self.is_large = is_busy && used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
         if self.is_large {
             disable_transparent_huge_pages(false)?;
             let page_count = (used_bytes / LARGE_ARENA_BYTES).clamp(1, MAX_RESERVE_PAGE_COUNT);
@@ -124,5 +154,23 @@ impl Arena {
 
     fn set_decay_ms(&self, decay_ms: usize) -> Result<()> {
         Ok(format!("arena.{}.dirty_decay_ms\0", self.index).name().write(decay_ms)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_stays_busy_until_its_load_has_fallen_to_a_quarter() {
+        let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
+        let mut meter = LoadMeter::new(now, cpu_time);
+        let states = [190, 210, 60, 40, 190].map(|cpu_time_ms| {
+            now += Duration::from_secs(1);
+            cpu_time += Duration::from_millis(cpu_time_ms);
+            meter.record_sample(now, cpu_time);
+            meter.is_busy
+        });
+        assert_eq!(states, [false, true, true, false, false]);
     }
 }
