@@ -59,7 +59,8 @@ fn maintain_arenas() -> Result<Infallible> {
             excess_start: None,
         }));
         let had_large_arena = arenas.iter().any(|arena| arena.is_large);
-        let used_bytes = arenas.iter_mut().map(|it| it.maintain(meter.is_busy)).sum::<Result<usize>>()?;
+        let used_bytes =
+            arenas.iter_mut().map(|it| it.maintain(meter.is_busy)).sum::<Result<usize>>()?;
         let has_large_arena = arenas.iter().any(|arena| arena.is_large);
         if had_large_arena && !has_large_arena {
             // The kernel would refill every former huge page in which one small page is still used.

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod code_pages;
 mod demo;
 mod fault;
 mod huge_pages;
@@ -55,6 +56,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // A debug build has too much code, and a failure only costs speed.
+    if !cfg!(debug_assertions) {
+        _ = code_pages::collapse_code();
+    }
     run_command(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -32,9 +33,11 @@ pub fn raise_descriptor_limit(cluster: &Cluster) -> Result<()> {
         .context("cannot raise the file descriptor limit")
 }
 
+/// Runs `executable` once, which also moves its code to huge pages while no satellite runs it.
 pub(super) fn check_executable(executable: &Path) -> Result<()> {
     ensure!(executable.is_file(), "the zimra executable {} does not exist", executable.display());
-    Ok(())
+    let output = Command::new(executable).arg("--version").output();
+    output.map(drop).with_context(|| format!("cannot run {}", executable.display()))
 }
 
 pub(super) fn check_ports(cluster: &Cluster, host: usize) -> Result<()> {
