@@ -35,7 +35,7 @@ fn busy_owner_loses_power_and_no_write_fails() {
 }
 
 #[test]
-#[should_panic(expected = "owner-power-loss")]
+#[should_panic(expected = "failed writes")]
 fn owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails() {
     let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
     for seed in 0..8 {

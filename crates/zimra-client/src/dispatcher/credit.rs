@@ -5,10 +5,14 @@
 //! more than it cost, and a shed one none. So the satellite gets at most twice what it serves,
 //! however much the application offers or repeats, and a satellite that stops answering gets nothing.
 //!
+//! - **Writes have a reserve**: the credit that they have earned while they were unlimited. A write that is
+//!   shed or lacks credit draws from it, and returns that with its result. So the backlog of a failover is
+//!   sent in time and served. A longer overload empties the reserve, and then leaves no backlog.
 //! - **Requests leave in batches** while the satellite sheds. A packet and its system calls cost it more
 //!   than most requests do, and it cannot save them by refusing.
 //! - **Sessions take turns, newest request first.** In a long overload the served requests are therefore
-//!   prompt, and the others are refused without having cost the satellite anything.
+//!   prompt, and the others are refused without having cost the satellite anything. The repeats of
+//!   writes follow, oldest first.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -18,6 +22,7 @@ use zimra_protocol::{Error, ErrorCode, MonotonicTime, SessionId, WorkClass};
 
 use super::NEVER;
 use super::round_trip::MAX_QUEUE_DELAY;
+use crate::Client;
 
 /// What a served request earns. The excess over 1 finds further capacity, and is shed if there is none.
 const SERVED_CREDIT: f32 = 2.0;
@@ -29,6 +34,8 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_BATCH_COUNT: u32 = 5;
 /// A limit ends once no request has been shed or has lacked credit for this long.
 const LIMIT_DURATION: Duration = Duration::from_secs(2);
+/// The reserve holds as many writes as are normally served in this time. No more could be served in time.
+const RESERVE_DURATION: Duration = Client::DEFAULT_TIMEOUT;
 const READ_CLASSES: [WorkClass; 3] =
     [WorkClass::CachedRead, WorkClass::SessionStart, WorkClass::Fill];
 
@@ -38,6 +45,7 @@ pub(super) struct Waiter {
     pub(super) id: u64,
     pub(super) class: WorkClass,
     pub(super) session_id: Option<SessionId>,
+    pub(super) is_repeated_write: bool,
 }
 
 struct Limit {
@@ -64,6 +72,9 @@ pub(super) struct Credit {
     last_batch_at: MonotonicTime,
     /// Whether a request or credit has arrived since the last batch.
     has_changed: bool,
+    reserved_write_count: f32,
+    /// When an unlimited write was last served.
+    reserved_at: MonotonicTime,
 }
 
 impl Credit {
@@ -102,6 +113,10 @@ impl Credit {
                 _ => SERVED_CREDIT,
             };
             self.has_changed = true;
+        } else if class == WorkClass::Write && error.is_none() {
+            let elapsed = now - std::mem::replace(&mut self.reserved_at, now);
+            self.reserved_write_count /= 1.0 + elapsed.div_duration_f32(RESERVE_DURATION);
+            self.reserved_write_count += SERVED_CREDIT - 1.0;
         }
     }
 
@@ -138,13 +153,41 @@ impl Credit {
         }
         self.has_changed = false;
         let (mut waiters, mut counts) = (std::mem::take(&mut self.waiters), FxHashMap::default());
-        waiters.sort_unstable_by_key(|waiter| Reverse(waiter.id));
+        waiters.sort_unstable_by_key(|waiter| {
+            (waiter.is_repeated_write.then_some(waiter.id), Reverse(waiter.id))
+        });
         let mut ranked = Vec::from_iter(waiters.into_iter().map(|waiter| {
             let key = (waiter.session_id, waiter.class as usize);
-            (*counts.entry(key).and_modify(|count| *count += 1).or_insert(0), waiter)
+            let rank = *counts.entry(key).and_modify(|count| *count += 1).or_insert(0);
+            ((waiter.is_repeated_write, rank), waiter)
         }));
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.into_iter().map(|(_, waiter)| waiter).collect()
+    }
+
+    /// Returns whether fewer writes are postponed, or have failed, than the reserve held.
+    pub(super) fn has_reserve(&self) -> bool {
+        self.reserved_write_count >= 1.0
+    }
+
+    /// Pays for one attempt of a postponed write. Returns false if the reserve is empty.
+    pub(super) fn try_draw_from_reserve(&mut self) -> bool {
+        let has_reserve = self.has_reserve();
+        let Some(limit) = self.find_limit(WorkClass::Write).filter(|_| has_reserve) else {
+            return false;
+        };
+        limit.credit += 1.0;
+        self.reserved_write_count -= 1.0;
+        true
+    }
+
+    /// Records that a write that has drawn from the reserve has its result.
+    pub(super) fn return_to_reserve(&mut self) {
+        self.reserved_write_count += 1.0;
+    }
+
+    pub(super) fn has_credit(&self, class: WorkClass) -> bool {
+        self.limits.iter().all(|limit| limit.class != class || limit.credit >= 1.0)
     }
 
     pub(super) fn take_credit(&mut self, class: WorkClass, now: MonotonicTime) -> Decision<'_> {

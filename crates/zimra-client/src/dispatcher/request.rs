@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use zimra_protocol::api::{ClientFrame, Request, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, WorkClass, codec};
 
-use super::credit::Waiter;
+use super::credit::{Credit, Waiter};
 use super::pool::{STALL_THRESHOLD, Work};
 use super::round_trip::{MAX_QUEUE_DELAY, MIN_RESPONSE_TIMEOUT};
 use super::{Context, NEVER, Network, RECONNECT_DELAY, ReplySender, backoff};
@@ -40,9 +40,6 @@ const OVERLOADED_RESPONSE_TIME: Duration = Duration::from_secs(1);
 /// A refused request is retried only within this time of its start, or a write of its first refusal.
 /// Later retries would compete with new requests, and prolong an overload whose cause has ended.
 const OVERLOADED_RETRY_PERIOD: Duration = Duration::from_secs(2);
-/// The same for a write that its satellite has shed. It gets only the credit that newer ones leave, so
-/// it can wait for the end of a failover's backlog.
-const SHED_WRITE_RETRY_PERIOD: Duration = OVERLOADED_RETRY_PERIOD.saturating_mul(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AttemptState {
@@ -69,6 +66,7 @@ pub(super) struct PendingRequest<R> {
     pub(super) class: WorkClass,
     /// Whether the next attempt needs credit. One that follows an unanswered attempt has that one's.
     needs_credit: bool,
+    has_drawn_from_reserve: bool,
     /// The time of its valid entry among the timers.
     pub(super) timer_at: MonotonicTime,
     /// Whether the stalled satellite has had the time to answer a probe.
@@ -105,6 +103,7 @@ impl<R: ReplySender> PendingRequest<R> {
             class: operation.get_work_class(),
             // A transfer has a window of its own.
             needs_credit: !operation.transfers_part(),
+            has_drawn_from_reserve: false,
             timer_at: NEVER,
             is_probed: false,
             is_behind_partial_reply: false,
@@ -181,9 +180,12 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
     pub(super) fn is_hedge_urgent(&self, now: MonotonicTime) -> bool {
-        self.is_unanswered_write()
-            && !self.hashes_password
-            && now - self.started_at >= LAST_HEDGE_DELAY
+        self.needs_prompt_answer() && now - self.started_at >= LAST_HEDGE_DELAY
+    }
+
+    /// Returns whether P5 requires this request to end or get a retry signal within 2 s of its start.
+    fn needs_prompt_answer(&self) -> bool {
+        self.is_unanswered_write() && !self.hashes_password
     }
 
     fn is_unanswered_write(&self) -> bool {
@@ -197,7 +199,8 @@ impl<R: ReplySender> PendingRequest<R> {
             && self.count_viable_attempts(context) == 0
         {
             let session_id = request.token.map(|token| token.session_id);
-            let waiter = Waiter { id: *id, class: self.class, session_id };
+            let is_repeated_write = self.is_write && !self.is_unanswered_write();
+            let waiter = Waiter { id: *id, class: self.class, session_id, is_repeated_write };
             if !context.credit.try_start(waiter, context.now.monotonic) {
                 self.next_attempt_at = NEVER;
                 return;
@@ -206,18 +209,29 @@ impl<R: ReplySender> PendingRequest<R> {
         self.start_attempt(context);
     }
 
+    /// Records that this request was shed or lacks credit. A write draws from the reserve once.
+    pub(super) fn record_postponement(&mut self, credit: &mut Credit) {
+        if self.class == WorkClass::Write && !self.has_drawn_from_reserve {
+            self.has_drawn_from_reserve = credit.try_draw_from_reserve();
+        }
+    }
+
     /// Handles a batch that has no credit for this request, because of `error` at `refused_at`.
     pub(super) fn handle_local_refusal(
         &mut self,
         error: &Error,
         refused_at: MonotonicTime,
+        has_reserve: bool,
         now: MonotonicTime,
     ) {
-        self.trace.first_signal.get_or_insert((error.code, now - self.started_at));
+        // No later attempt would bring the result of a read, or the first answer to a write, within 2 s.
+        let is_answer_due = (self.needs_prompt_answer() || !self.is_write)
+            && now - self.started_at + OVERLOADED_RESPONSE_TIME >= OVERLOADED_RETRY_PERIOD;
         if self.last_refusal.is_none() {
             self.last_refusal = Some(Box::new(error.clone()));
         }
-        if self.transmission_count == self.refusal_count && !self.may_retry(error, now, refused_at)
+        if self.transmission_count == self.refusal_count
+            && (is_answer_due || !self.may_retry(error, now, refused_at, has_reserve))
         {
             self.retry_at = self.deadline;
         }
@@ -225,20 +239,26 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Returns whether a request that was refused for load, with `error`, may start at `retry_at`. The
     /// retry delay of `error` is the time for which the overload is expected to last after `refused_at`.
-    fn may_retry(&self, error: &Error, retry_at: MonotonicTime, refused_at: MonotonicTime) -> bool {
+    fn may_retry(
+        &self,
+        error: &Error,
+        retry_at: MonotonicTime,
+        refused_at: MonotonicTime,
+        has_reserve: bool,
+    ) -> bool {
         let expected_at =
             retry_at.max(refused_at + Duration::from_millis(error.retry_after_ms.into()));
         expected_at + OVERLOADED_RESPONSE_TIME < self.deadline
-            && expected_at <= self.get_retry_end(error)
+            && (expected_at <= self.get_retry_end()
+                || has_reserve && error.is_shed && self.class == WorkClass::Write)
     }
 
-    fn get_retry_end(&self, error: &Error) -> MonotonicTime {
+    fn get_retry_end(&self) -> MonotonicTime {
         // An election and its backlog can use up a write's whole period before its first refusal.
         let first_signal = self.trace.first_signal.filter(|_| self.is_write);
-        let is_shed_write = error.is_shed && self.class == WorkClass::Write;
         self.started_at
             + first_signal.map_or(Duration::ZERO, |(_, delay)| delay)
-            + if is_shed_write { SHED_WRITE_RETRY_PERIOD } else { OVERLOADED_RETRY_PERIOD }
+            + OVERLOADED_RETRY_PERIOD
     }
 
     pub(super) fn start_attempt<N: Network>(&mut self, context: &mut Context<N>) {
@@ -383,13 +403,15 @@ impl<R: ReplySender> PendingRequest<R> {
         if error.is_shed {
             // Its credit paces it.
             delay = Duration::ZERO;
+            self.record_postponement(&mut context.credit);
         } else if is_limited && self.is_write {
             // The backoff doubles, so it would otherwise leave half of the period unused.
             let retry_after = Duration::from_millis(error.retry_after_ms.into());
-            let remaining = self.get_retry_end(&error) - now;
+            let remaining = self.get_retry_end() - now;
             delay = delay.min(remaining.max(retry_after + backoff::MIN_BACKOFF));
         }
-        let may_retry = !is_limited || self.may_retry(&error, now + delay, now);
+        let may_retry =
+            !is_limited || self.may_retry(&error, now + delay, now, context.credit.has_reserve());
         self.retry_at = self.retry_at.max(if may_retry { now + delay } else { self.deadline });
         match self.find_attempt(satellite) {
             Some(index) if context.is_stalled(satellite, Work::Requests) => {
@@ -426,6 +448,9 @@ impl<R: ReplySender> PendingRequest<R> {
         }
         if context.now.monotonic - self.started_at > MAX_QUEUE_DELAY {
             context.pool.send_ping(satellite, context.now.monotonic);
+        }
+        if self.has_drawn_from_reserve {
+            context.credit.return_to_reserve();
         }
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));

@@ -203,13 +203,17 @@ impl<R: ReplySender> Requests<R> {
             let Entry::Occupied(mut entry) = self.pending.entry(waiter.id) else { continue };
             let request = entry.get_mut();
             if !request.is_expired(now) {
+                if !context.credit.has_credit(waiter.class) {
+                    request.record_postponement(&mut context.credit);
+                }
+                let has_reserve = context.credit.has_reserve();
                 match context.credit.take_credit(waiter.class, now) {
                     Decision::Send => {
                         ids.push(waiter.id);
                         continue;
                     }
                     Decision::Refuse(error, refused_at) => {
-                        request.handle_local_refusal(error, refused_at, now)
+                        request.handle_local_refusal(error, refused_at, has_reserve, now)
                     }
                 }
             }

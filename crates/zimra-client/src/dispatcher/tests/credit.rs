@@ -106,3 +106,56 @@ fn satellite_whose_thread_is_slow_causes_connections_only_until_it_has_answered(
     harness.measure_worst_latency_ms(10, 3000);
     assert_eq!(harness.get_network().connect_times_ms.len(), connection_count);
 }
+
+#[test]
+fn write_with_a_raised_timeout_ends_or_is_answered_by_a_satellite_within_two_seconds() {
+    let harness = &mut Harness::start(0);
+    let _receivers = overload_satellite(harness, 3000);
+    let mut receivers = [(); 100].map(|()| harness.submit_write());
+    let _newer_writes = overload_satellite(harness, 2000);
+    let results = receivers.each_mut().map(|receiver| receiver.try_recv().ok());
+    for (receiver, result) in receivers.into_iter().zip(results) {
+        let has_ended = result.is_some();
+        let (_, trace) = result.unwrap_or_else(|| harness.wait_for_reply(receiver));
+        assert_eq!(trace.first_signal.is_some(), trace.signal_count > 0, "{trace:?}");
+        let is_signalled = trace.first_signal.is_some_and(|(_, delay)| delay.as_millis() < 2000);
+        assert!(has_ended || is_signalled, "{trace:?}");
+    }
+}
+
+#[test]
+fn no_write_fails_while_a_satellite_sheds_all_of_a_normal_load_for_three_seconds() {
+    let harness = &mut Harness::start(0);
+    harness.measure_worst_latency_ms(500, 20);
+    harness.get_network().write_capacity = Some(0);
+    let receivers = [(); 150].map(|()| {
+        harness.run_for(20);
+        harness.submit_write_with_timeout(2 * TIMEOUT)
+    });
+    harness.get_network().write_capacity = None;
+    assert!(receivers.into_iter().all(|it| harness.wait_for_reply(it).0.is_ok()));
+}
+
+#[test]
+fn long_overload_exhausts_the_credit_and_successes_refill_it() {
+    let harness = &mut Harness::start(0);
+    let count_attempts = |harness: &mut Harness| {
+        harness.get_network().requests.clear();
+        harness.get_network().write_capacity = Some(0);
+        let mut receivers = vec![harness.submit_write()];
+        harness.run_for(ROUND_TRIP_MS);
+        receivers.extend((0..1000).map(|_| harness.submit_write()));
+        for receiver in receivers {
+            assert_eq!(harness.wait_for_reply(receiver).0.unwrap_err().code, ErrorCode::Overloaded);
+        }
+        harness.get_network().write_capacity = None;
+        harness.run_for(2100);
+        harness.get_network().requests.len()
+    };
+    // The first write, and one for each retry delay within the timeout.
+    let trickle_count = 1 + TIMEOUT.as_secs() as usize;
+    assert!(count_attempts(harness) <= trickle_count);
+    harness.measure_worst_latency_ms(20, 1);
+    assert!((20..=20 + trickle_count).contains(&count_attempts(harness)));
+    assert!(count_attempts(harness) <= trickle_count);
+}

@@ -4,7 +4,7 @@
 //!   run late, and move apart when heartbeats queue on the network. So whichever resource is
 //!   exhausted, the excess waits here, where it costs nothing, and delays no heartbeat.
 //! - **A saturated machine slows all its workers.** A worker cannot refuse the work that others have
-//!   admitted, so each limits what its clients start by its [`Slowdown`], however light it is.
+//!   admitted, so each limits the work that loads others by its [`Slowdown`], however light it is.
 //! - **No class or cell starves another.** Every class has its batch in every turn, and within a class
 //!   the flows take turns.
 //! - **A burst is served, and a standing queue is refused.** Once a class has waited too long for
@@ -38,7 +38,7 @@ const MAX_QUEUE_LENGTH: usize = 256 * 1024;
 
 struct Policy {
     /// The starts in one turn. The clients' classes have about the ratio of their rates at peak, so
-    /// that an overload keeps its mix of operations. Writes have 40% more, which ends their backlog first.
+    /// that an overload keeps its mix of operations.
     batch_size: f32,
     /// The started work that may be unfinished. It makes a slow dependency limit the rate.
     window: usize,
@@ -52,7 +52,7 @@ fn get_policy(class: WorkClass, work_scale: usize) -> Policy {
     let (batch_size, window, is_shed) = match class {
         // Each event stream of a client that is attached elsewhere is one waiting call.
         WorkClass::Admitted | WorkClass::Stream => (1024, 512 * 1024, false),
-        WorkClass::Write => (320, 32 * 1024, true),
+        WorkClass::Write => (230, 32 * 1024, true),
         WorkClass::CachedRead => (1024, 64 * 1024, true),
         // An application repeats it until it succeeds, so a refusal would only add work.
         WorkClass::SessionStart => (256, 32 * 1024, false),
@@ -222,10 +222,8 @@ impl<T> Admission<T> {
             };
             let batch_size = class.policy.batch_size;
             let mut max_quota = batch_size;
-            if class.policy.is_distributed || name == WorkClass::CachedRead {
-                max_quota = self.min_batch_size.max(batch_size * work_share);
-            }
             if class.policy.is_distributed {
+                max_quota = self.min_batch_size.max(batch_size * work_share);
                 class.run_queue_wait = self.slowdown.estimate_queue_delay() / 2;
             }
             // Refused clients send in batches, between which the queue of feed loads is empty. The

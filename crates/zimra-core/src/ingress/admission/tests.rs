@@ -120,12 +120,12 @@ fn overloaded_cell_or_class_delays_no_other() {
 }
 
 #[test]
-fn overload_starts_three_reads_for_each_write() {
+fn overload_of_writes_and_reads_keeps_their_mix() {
     let mut model = Model::new();
     let loads = [(Write, 50_000), (CachedRead, 200_000)];
     model.run_load(2, loads);
     let [writes, reads] = model.run_load(2, loads);
-    assert_eq!((f64::from(reads.started_count) / f64::from(writes.started_count)).round(), 3.0);
+    assert_eq!((f64::from(reads.started_count) / f64::from(writes.started_count)).round(), 4.0);
 }
 
 #[test]
@@ -229,23 +229,18 @@ fn wait_in_a_socket_counts() {
 }
 
 #[test]
-fn punctual_worker_of_a_saturated_machine_sheds_the_excess_of_each_class_but_no_trickle() {
-    let run_load = |read_count| {
-        let mut model = Model::new();
-        (model.admission.slowdown, model.fixed_cost) = (Slowdown(10.0), Duration::from_millis(10));
-        for turn in 0..400 {
-            model.offer_work(Write, 0, 14);
-            model.offer_work(CachedRead, 1, read_count);
-            model.offer_work(Fill, 1, u64::from(turn % 4 == 0));
-            model.run_turn();
-        }
-        model.outcomes
-    };
-    let [writes, reads] = run_load(30);
-    assert!((3800..4300).contains(&writes.started_count), "{}", writes.started_count);
+fn punctual_worker_of_a_saturated_machine_sheds_writes_but_no_trickle_or_cached_read() {
+    let mut model = Model::new();
+    (model.admission.slowdown, model.fixed_cost) = (Slowdown(10.0), Duration::from_millis(10));
+    for turn in 0..400 {
+        model.offer_work(Write, 0, 10);
+        model.offer_work(CachedRead, 1, 40);
+        model.offer_work(Fill, 1, u64::from(turn % 4 == 0));
+        model.run_turn();
+    }
+    let [writes, reads] = model.outcomes;
+    assert!((2700..3100).contains(&writes.started_count), "{}", writes.started_count);
     assert_eq!(reads.refused_count, 0);
-    let [writes, reads] = run_load(80);
-    assert_eq!(reads.started_count / writes.started_count, 3);
 }
 
 #[test]
