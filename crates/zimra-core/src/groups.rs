@@ -140,12 +140,13 @@ impl Groups {
             && self.impairment_expiry.get().is_none()
     }
 
-    /// Returns the lease of `target` if this worker holds it on a machine that is short of CPU time. Its
-    /// read lease then lapses because heartbeats are late, and any other satellite would only forward
-    /// its requests back to it. A holder that is cut off instead resigns.
-    pub(crate) fn find_slow_lease(&self, target: Target) -> Option<LeaseNumber> {
+    /// Returns whether clients should stay with this holder of `cell`. A lapsed read lease is the first
+    /// sign of a cutoff, unless a shortage of CPU time explains it.
+    pub(crate) fn is_serving(&self, cell: CellId) -> bool {
         let is_slow = !self.worker.slowdown.get().estimate_queue_delay().is_zero();
-        self.replicas.borrow().served.get(&target).filter(|_| is_slow).map(|&(_, number)| number)
+        let (now, engine) = (self.worker.get_time().monotonic, self.engine.borrow());
+        self.get_served_group(cell)
+            .is_some_and(|it| is_slow || engine.read_state(now, it).is_some())
     }
 
     /// Resolves `target`, ignoring every lease below `minimum_lease_number`.
@@ -157,9 +158,7 @@ impl Groups {
         let (replicas, engine) = (self.replicas.borrow(), self.engine.borrow());
         let local_satellite = self.worker.address.satellite;
         if let Some(&(group, lease_number)) = replicas.served.get(&target) {
-            if lease_number >= minimum_lease_number
-                && engine.read_state(self.worker.get_time().monotonic, group).is_some()
-            {
+            if lease_number >= minimum_lease_number && engine.get_held_state(group).is_some() {
                 return Resolution::Local(lease_number);
             }
             self.worker.counters.stale_lease_refusals.increment();
@@ -195,12 +194,10 @@ impl Groups {
         self.get_served_lease(Target::Cell(cell)).map(|(group, _)| group)
     }
 
-    /// Returns the state of a served cell under a valid read lease.
+    /// Returns the state of a served cell. What is read from it needs a confirmed ticket.
     pub(crate) fn read_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>> {
         let group = self.get_served_group(cell)?;
-        let now = self.worker.get_time().monotonic;
-        Ref::filter_map(self.engine.borrow(), |engine| engine.read_state(now, group)?.as_cell())
-            .ok()
+        Ref::filter_map(self.engine.borrow(), |engine| engine.get_held_state(group)?.as_cell()).ok()
     }
 
     /// Marks the start of a read of `target`, if it is served.

@@ -45,7 +45,7 @@ define_counters! {
     forwarded_calls,
     /// Calls, answers and probes passed on between two other hosts.
     relayed_messages,
-    /// Calls that reached this worker as a holder whose lease was expired or superseded.
+    /// Calls that reached this worker as a holder whose lease was superseded.
     stale_lease_refusals,
     /// Commands given to the replication engine.
     proposals,

@@ -144,7 +144,7 @@ impl Clients {
                 let cell = self.context.service.find_token_cell(&token);
                 // A client that returned for a lease that is leaving would not be sent away again.
                 if self.context.groups.impairment_expiry.get().is_none()
-                    && cell.is_some_and(|cell| self.context.is_serving(cell))
+                    && cell.is_some_and(|cell| self.context.groups.is_serving(cell))
                 {
                     worker.send_to_client(connection, ServerFrame::Serving);
                 }
@@ -302,11 +302,6 @@ impl RequestContext {
         }
     }
 
-    fn is_serving(&self, cell: CellId) -> bool {
-        self.groups.read_cell(cell).is_some()
-            || self.groups.find_slow_lease(Target::Cell(cell)).is_some()
-    }
-
     fn find_cell(&self, request: &Request) -> Option<CellId> {
         self.service.find_home_cell(request).ok()?
     }
@@ -325,7 +320,7 @@ impl RequestContext {
             self.groups.measure_network_delay().max(run_queue_delay) > MAX_STANDING_DELAY;
         let is_serving = match self.find_cell(&request) {
             Some(cell) => {
-                self.is_serving(cell)
+                self.groups.is_serving(cell)
                     || is_congested && !self.sender.is_unreachable(Target::Cell(cell))
             }
             None => self.groups.has_read_lease(),
@@ -375,7 +370,6 @@ impl RequestContext {
             return (result.ok_or(ErrorCode::OutcomeUnknown)?)
                 .map_err(|error| convert_to_retry_signal(error, request.operation.is_write()));
         };
-        let is_cached_read = request.operation.get_work_class() == WorkClass::CachedRead;
         let call = HolderCall::Client { request, terminal };
         let options = CallOptions { timeout, ..CallOptions::default() };
         match self.sender.call_holder(Target::Cell(cell), &call, options).await {
@@ -385,14 +379,6 @@ impl RequestContext {
             Err(error) if error.is_shed => {
                 let resolution = self.groups.resolve_target(Target::Cell(cell), 0);
                 Err(Error { is_shed: !matches!(resolution, Resolution::Absent), ..error })
-            }
-            // A client that took this timeout for a failure would repeat it through other satellites.
-            Err(error)
-                if error.code == ErrorCode::OutcomeUnknown
-                    && is_cached_read
-                    && self.groups.find_slow_lease(Target::Cell(cell)).is_some() =>
-            {
-                Err(Error::from(ErrorCode::Overloaded).with_retry_after(BURST_DURATION).into_shed())
             }
             Err(error) => Err(error),
         }

@@ -182,10 +182,6 @@ impl Callee {
                         if self.worker.timers.run_until(end, change).await.is_some() {
                             continue;
                         }
-                        if self.find_lease(route).is_some() {
-                            wait_end = None;
-                            continue;
-                        }
                         self.groups.failovers.borrow_mut().add_caller(target, caller.address);
                         (None, Err(ErrorCode::NotHolder.into()))
                     }
@@ -247,20 +243,13 @@ impl Callee {
         loop {
             self.worker.timers.sleep_until(self.worker.get_time().monotonic + delay).await;
             delay = RECEIPT_INTERVAL;
-            if let Some(lease_number) = self.find_lease(route)
+            if let Resolution::Local(lease_number) =
+                self.groups.resolve_target(route.target, route.lease_number)
                 && matches!(self.executions.borrow().get(&caller), Some(Execution::Running(_)))
             {
                 let receipt = PeerMessage::Receipt { call_id: caller.call_id, lease_number };
                 RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &receipt);
             }
-        }
-    }
-
-    /// Returns the lease under which this worker can execute a call with `route`, now or soon.
-    fn find_lease(&self, route: Route) -> Option<LeaseNumber> {
-        match self.groups.resolve_target(route.target, route.lease_number) {
-            Resolution::Local(lease_number) => Some(lease_number),
-            _ => self.groups.find_slow_lease(route.target).filter(|&it| it >= route.lease_number),
         }
     }
 

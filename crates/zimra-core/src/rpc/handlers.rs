@@ -116,7 +116,7 @@ impl Handlers {
         read: impl FnOnce(&crate::directory::DirectoryState) -> Reply,
     ) -> Result<Reply, Error> {
         let group = GroupId::Directory(shard);
-        match self.groups.engine.borrow().read_state(self.worker.get_time().monotonic, group) {
+        match self.groups.engine.borrow().get_held_state(group) {
             Some(GroupState::Directory(state)) if state.is_registration_pending() => {
                 Err(ErrorCode::Unavailable.into())
             }
@@ -130,9 +130,8 @@ impl Handlers {
         group: GroupId,
         call: &DirectoryCall,
     ) -> Result<DirectoryReply, Error> {
-        let now = self.worker.get_time().monotonic;
         let (existing, claim, recovery_count) =
-            match self.groups.engine.borrow().read_state(now, group) {
+            match self.groups.engine.borrow().get_held_state(group) {
                 Some(GroupState::Directory(state)) => match state.get_entry(&call.key) {
                     None if state.may_have_lost(&call.key) => {
                         let detail =

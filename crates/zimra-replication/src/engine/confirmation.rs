@@ -12,7 +12,7 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Returns true once `ticket` is confirmed, and false if its lease has ended first. If true,
-    /// whatever [`Self::read_state`] has returned since the ticket's creation, or will return,
+    /// whatever [`Self::get_held_state`] has returned since the ticket's creation, or will return,
     /// includes every write that was acknowledged before that.
     pub fn check_ticket(&self, ticket: ReadTicket) -> Option<bool> {
         let replica = self.replicas.get(&ticket.group);

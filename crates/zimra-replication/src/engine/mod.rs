@@ -200,6 +200,12 @@ impl<M: StateMachine> Engine<M> {
         self.replicas.get(&group)?.read_state(&self.context.peers, now)
     }
 
+    /// Returns the group's state if this satellite holds its lease, even if the grants have lapsed.
+    /// Only a confirmed [`crate::ReadTicket`] shows that the state is the newest.
+    pub fn get_held_state(&self, group: GroupId) -> Option<&M> {
+        self.replicas.get(&group)?.get_held_state()
+    }
+
     /// Returns the committed state of the local replica, which may be out of date.
     pub fn get_state(&self, group: GroupId) -> Option<&M> {
         self.replicas.get(&group)?.get_state()

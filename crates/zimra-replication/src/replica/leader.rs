@@ -221,8 +221,18 @@ impl<M: StateMachine> Replica<M> {
         self.log.get_membership().has_quorum(is_bound)
     }
 
+    /// Returns whether the state has every entry that an earlier leader has committed.
+    fn has_current_state(&self, leader: &Leader) -> bool {
+        leader.is_by_transfer || self.commit.term == self.term
+    }
+
+    pub(crate) fn get_held_state(&self) -> Option<&M> {
+        let RoleState::Leader(leader) = &self.role else { return None };
+        self.state.as_ref().filter(|_| self.has_current_state(leader))
+    }
+
     fn is_readable(&self, leader: &Leader, peers: &Peers, now: MonotonicTime) -> bool {
-        (leader.is_by_transfer || self.commit.term == self.term)
+        self.has_current_state(leader)
             && (self.has_granted_quorum(leader, peers, now)
                 || Defect::ReadWithoutLease.is_enabled())
     }

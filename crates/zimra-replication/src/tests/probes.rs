@@ -1,6 +1,6 @@
 //! A satellite that lacks CPU time is not treated as failed.
 
-use super::harness::{Cluster, build_placement, from_ms};
+use super::harness::{Cluster, GROUP, build_placement, from_ms};
 
 fn start_starved_cluster() -> Cluster {
     let mut cluster = Cluster::start();
@@ -71,4 +71,18 @@ fn log_thread_that_waits_for_a_core_is_no_stalled_disk() {
     cluster.propose_everywhere(0);
     cluster.run_for(from_ms(6000));
     assert_no_failure_detected(&cluster, "after the sync");
+}
+
+#[test]
+fn holder_keeps_its_state_while_its_grants_lapse_but_confirms_no_read() {
+    let mut cluster = start_starved_cluster();
+    let resumes_at = cluster.now + from_ms(3000);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.paused_until = resumes_at);
+    cluster.run_for(from_ms(2000));
+    assert!(!cluster.is_readable(0) && cluster.get_engine(0).get_held_state(GROUP).is_some());
+    let ticket = cluster.nodes[0].engine.as_mut().unwrap().create_ticket(GROUP).unwrap();
+    cluster.call_engine(0, |engine, _| engine.request_confirmation(ticket));
+    cluster.run_for(from_ms(900));
+    assert_eq!(cluster.get_engine(0).check_ticket(ticket), None);
+    cluster.wait_until(from_ms(300), |it| it.get_engine(0).check_ticket(ticket) == Some(true));
 }
