@@ -218,6 +218,9 @@ impl<T> Admission<T> {
                 _ if is_paused => 0.0,
                 // Its steps deliver posts that are already acknowledged, and late turns are few.
                 WorkClass::Background => 1.0,
+                // The pause alone limits them. A network's delay is measured a round trip late, and
+                // smaller batches on top of that would starve them whenever it overshoots.
+                WorkClass::CachedRead => compute_share(self.lag),
                 _ => compute_share(self.lag.max(pause)),
             };
             let batch_size = class.policy.batch_size;
