@@ -78,7 +78,7 @@ pub(super) struct EventLoop {
     new_clients: Vec<(CellId, ConnectionId)>,
     /// The readable connections by cell, each with the time of the poll that found it.
     rotation: VecDeque<(CellId, VecDeque<(ConnectionId, Timestamp)>)>,
-    /// The time of the last turn, if it left client input unread.
+    /// When the newest input that the last turn read had arrived, if that turn left client input unread.
     backlog_time: Option<Timestamp>,
     next_poll_at: Timestamp,
     /// The end of the last turn, while the thread sleeps.
@@ -213,7 +213,7 @@ impl EventLoop {
         let backlog_age = self.backlog_time.map_or(Duration::ZERO, |time| now - time);
         let budget_count = backlog_age.div_duration_f32(CLIENT_BUDGET_INTERVAL) as usize;
         let turn_bytes = (budget_count.max(1) * CLIENT_TURN_BYTES).min(PEER_TURN_BYTES);
-        let mut spent_bytes = 0;
+        let (mut spent_bytes, mut newest_read_time) = (0, None);
         while spent_bytes < turn_bytes / scale
             && let Some((cell, mut connections)) = self.rotation.pop_front()
         {
@@ -230,6 +230,7 @@ impl EventLoop {
                 });
             }
             reads.client_read_count += 1;
+            newest_read_time = newest_read_time.max(Some(polled_at));
             spent_bytes += READ_COST_BYTES + read_bytes;
             if !frames.is_empty() {
                 self.clients.insert(connection, frames);
@@ -239,7 +240,7 @@ impl EventLoop {
                 self.rotation.push_back((cell, connections));
             }
         }
-        self.backlog_time = (!self.rotation.is_empty()).then_some(now);
+        self.backlog_time = newest_read_time.filter(|_| !self.rotation.is_empty());
     }
 }
 

@@ -36,9 +36,9 @@ const HANDSHAKE_READ_COST_BYTES: usize = 4096;
 
 const CLIENT_BUDGET_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns the client and handshake budgets of a turn that starts `backlog_age` after one that left
-/// their input unread. A starved worker has few turns, but must read every request to refuse it in
-/// time. Clients never get more bytes than peers.
+/// Returns the client and handshake budgets of a turn whose backlog has `backlog_age`. A worker
+/// that is starved or behind must read every request to refuse it in time. Clients never get more
+/// bytes than peers.
 fn count_client_budgets(backlog_age: Duration) -> usize {
     let earned_count = backlog_age.div_duration_f32(CLIENT_BUDGET_INTERVAL) as usize;
     earned_count.clamp(1, PEER_BUDGET.turn_bytes / CLIENT_BUDGET.turn_bytes)
@@ -57,8 +57,11 @@ pub(super) struct ReadQueues {
     peers: ReadQueue,
     handshakes: ReadQueue,
     clients: ReadQueue,
-    /// The time of the last turn, if it left handshakes or client input unread.
-    backlog_time: Option<MonotonicTime>,
+    /// The time of the last turn, if it left handshakes unread.
+    handshake_backlog_time: Option<MonotonicTime>,
+    /// When the newest client input that the last turn read had arrived, if that turn left some unread.
+    /// So the backlog of one cell causes no long turns while others are read promptly.
+    client_backlog_time: Option<MonotonicTime>,
 }
 
 impl ReadQueues {
@@ -87,13 +90,18 @@ impl Endpoint {
         self.now = read_clocks();
         self.apply_slots();
         self.read_connections(|endpoint| &mut endpoint.readable.peers, PEER_BUDGET);
-        let backlog_age = self.readable.backlog_time.map(|time| self.now.monotonic - time);
-        for _ in 0..count_client_budgets(backlog_age.unwrap_or_default()) {
+        let now = self.now.monotonic;
+        let count_budgets =
+            |time: Option<MonotonicTime>| count_client_budgets(now - time.unwrap_or(now));
+        for _ in 0..count_budgets(self.readable.handshake_backlog_time) {
             self.read_connections(|endpoint| &mut endpoint.readable.handshakes, HANDSHAKE_BUDGET);
-            self.read_connections(|endpoint| &mut endpoint.readable.clients, CLIENT_BUDGET);
         }
-        let ReadQueues { handshakes, clients, backlog_time, .. } = &mut self.readable;
-        *backlog_time = (handshakes.len() + clients.len() > 0).then_some(self.now.monotonic);
+        let newest_read_time = (0..count_budgets(self.readable.client_backlog_time))
+            .filter_map(|_| self.read_connections(|it| &mut it.readable.clients, CLIENT_BUDGET))
+            .max();
+        let readable = &mut self.readable;
+        readable.handshake_backlog_time = (!readable.handshakes.is_empty()).then_some(now);
+        readable.client_backlog_time = newest_read_time.filter(|_| !readable.clients.is_empty());
         self.release_deferred_events();
         if self.timeout.is_some_and(|timeout| timeout <= self.now.monotonic) {
             while let Some(frame) = self.delay_queue.pop_frame(self.now) {
@@ -160,17 +168,26 @@ impl Endpoint {
         self.timeout = self.timeout.into_iter().chain(deadline).min();
     }
 
-    fn read_connections(&mut self, get_queue: fn(&mut Self) -> &mut ReadQueue, budget: ReadBudget) {
+    /// Returns when the newest input that was read had arrived.
+    fn read_connections(
+        &mut self,
+        get_queue: fn(&mut Self) -> &mut ReadQueue,
+        budget: ReadBudget,
+    ) -> Option<MonotonicTime> {
+        let mut newest_read_time = None;
         let (limit_bytes, mut spent_bytes) = (budget.read_bytes.min(self.read_buffer.len()), 0);
         for _ in 0..get_queue(self).len() {
             if spent_bytes >= budget.turn_bytes {
                 break;
             }
             let Some(id) = get_queue(self).pop() else { break };
+            let arrived_by = self.connections.get(&id).map(|it| it.input_arrived_by);
+            newest_read_time = newest_read_time.max(arrived_by);
             if let Err(error) = self.read_connection(id, limit_bytes, &mut spent_bytes) {
                 self.close_connection(id, &error);
             }
         }
+        newest_read_time
     }
 
     /// Reads at most `limit_bytes`, and queues the connection again if it may have more input.
