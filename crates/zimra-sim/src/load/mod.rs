@@ -96,7 +96,9 @@ pub fn simulate_load(scenario: LoadScenario, seed: u64, options: LoadOptions) ->
         None => {
             let (mut report, timeline) = run_phases(seed, &plan, None);
             match verdict::find_capacity(&timeline) {
-                Ok(capacity) => capacity,
+                Ok(capacity) => {
+                    Capacity { goodput: capacity.goodput.max(plan.get_min_capacity()), ..capacity }
+                }
                 Err(violation) => {
                     report.violations = vec![violation];
                     return LoadReport { report, description: plan.to_string(), timeline };

@@ -19,6 +19,8 @@ const DEFAULT_COST_SCALE: u32 = 20;
 /// The sessions and cells of a real satellite with one worker, at about half of its capacity.
 const REAL_SESSION_COUNT: usize = 20_000;
 const REAL_CELL_COUNT: usize = 240;
+/// The real operations a second that version 0.5.0 serves on the smaller host of `HostOverload`.
+const REAL_HOST_CAPACITY: f64 = 82_000.0;
 /// The size of the first city over that of each other one, unless a whole host is to be busy.
 const FAR_CITY_DIVISOR: usize = 24;
 /// Lagos is the busy city. The others are Nairobi, Dhaka, Lima, Novosibirsk, Cairo, Mexico City,
@@ -145,6 +147,16 @@ impl Plan {
             outage_duration: Duration::from_secs(random.choose_item(&[2, 20])),
             config,
             handoff_delay,
+        }
+    }
+
+    /// Returns the least capacity that the scenario assumes, so that a build that serves less gets no lighter load.
+    pub(super) fn get_min_capacity(&self) -> f64 {
+        match self.scenario {
+            LoadScenario::HostOverload => {
+                REAL_HOST_CAPACITY / f64::from(self.machine_size.cost_scale)
+            }
+            _ => 0.0,
         }
     }
 
