@@ -18,6 +18,7 @@ mod retirement;
 mod satellite_data;
 mod slots;
 mod status;
+mod upgrade;
 
 pub use client::AdminClient;
 pub use cluster::Cluster;
@@ -27,3 +28,4 @@ pub use status::{
     ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
     SatelliteFault, SatelliteStatus, serialize_cell,
 };
+pub use upgrade::UpgradeStatus;

@@ -79,7 +79,7 @@ impl AdminClient {
         let owners = BTreeMap::from_iter(owners.map(|it| (it.slot_digest, it.satellite)));
         let mut merged = SlotTable::default();
         for table in self.merge_slots(owners.into_values().collect(), SlotTable::default()).await {
-            merged.merge_entries(table.list_entries());
+            merged.merge_table(&table);
         }
         merged
     }

@@ -138,7 +138,7 @@ impl Admin {
 
     /// An empty `change` only reads the table, and so needs no working disk.
     fn merge_slots(&self, change: &SlotTable) -> Result<SlotTable, Error> {
-        let table = self.satellite.network.get_slots().merge_entries(change.list_entries());
+        let table = self.satellite.network.get_slots().merge_table(change);
         zimra_storage::store_slots(&self.satellite.slots_directory, change)
             .map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
         Ok(Arc::unwrap_or_clone(table))
@@ -244,6 +244,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
     lateness.push(("wal".to_owned(), satellite.wal.get_lateness()));
     let mut status = NodeStatus {
         satellite: satellite.id,
+        release: zimra_protocol::RELEASE,
         pid: std::process::id(),
         data_directory: path.display().to_string(),
         is_draining: satellite.is_draining(),

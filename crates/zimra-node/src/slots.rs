@@ -1,4 +1,4 @@
-//! Loads and stores the slot table, and ends a satellite that it shows to be retired.
+//! Loads and stores the slot table, and ends a satellite that it shows to be retired or outdated.
 
 use std::sync::Arc;
 
@@ -29,6 +29,8 @@ impl StoredSlots {
         id: SatelliteId,
     ) -> Result<Self> {
         let mut table = load_slots(&data_directory.get_slots_directory())?;
+        table.check_release().map_err(Error::msg)?;
+        directory.raise_format(table.get_release())?;
         let host_generation = cluster.get_host_generation(schedule.get_host(id));
         let generation = directory.read_generation()?;
         let mut identity = Slot { generation, is_retired: false, host_generation };
@@ -61,7 +63,7 @@ impl StoredSlots {
                 if table.get_slot(id).has_retired(identity) {
                     failures.report_failure(describe_retirement(id));
                 }
-                Ok(())
+                table.check_release().map_err(Error::msg)
             });
         })
     }

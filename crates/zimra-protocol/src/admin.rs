@@ -149,6 +149,8 @@ pub type SettingHash = [u8; 6];
 pub struct NodeStatus {
     /// The satellite.
     pub satellite: SatelliteId,
+    /// The [`crate::RELEASE`] of its program.
+    pub release: u32,
     /// The process id.
     pub pid: u32,
     /// The satellite's data directory.

@@ -27,6 +27,7 @@ mod memory;
 pub mod prefetch;
 mod public_ids;
 mod push_sender;
+mod release;
 mod scheduling;
 mod slots;
 mod state_machine;
@@ -50,10 +51,8 @@ pub use public_ids::{
     AccountId, ConversationId, Cursor, MediaId, ParseIdError, PostId, SessionId, Token, UploadId,
 };
 pub use push_sender::{PUSH_TIMEOUT, PushResult, PushResultSlot, PushSender};
+pub use release::{OLDEST_PEER_RELEASE, RELEASE};
 pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};
 pub use state_machine::{RecoveryOrder, StateMachine};
 pub use time::{MonotonicTime, Now, Timestamp};
-
-/// The version of every wire message. Peers agree on it during the TLS handshake.
-pub const WIRE_VERSION: u32 = 6;

@@ -1,4 +1,4 @@
-//! [`SlotTable`]: which satellite may occupy each slot of the constellation.
+//! [`SlotTable`]: which satellite may occupy each slot of the constellation, and the release that it needs.
 //!
 //! A [`SatelliteId`] names a slot. Over the years a slot has several satellites, each with its own
 //! disk. Only operators change the table, and every field only rises, so copies merge in any order
@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::SatelliteId;
 use crate::hash::hash_value;
+use crate::{OLDEST_PEER_RELEASE, RELEASE, SatelliteId};
 
 /// The entry of one slot. A process presents the entry that it was started with as its identity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,14 +48,56 @@ type Entries = Vec<(SatelliteId, Slot)>;
 
 /// The entries of all slots. It stores only those that differ from the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Entries", into = "Entries")]
+#[serde(from = "(Entries, u32)", into = "(Entries, u32)")]
 pub struct SlotTable {
     slots: BTreeMap<SatelliteId, Slot>,
+    /// The last release that `zimra upgrade finalize` has named, or 0.
+    finalized_release: u32,
     digest: u64,
     has_retired_slot: bool,
 }
 
 impl SlotTable {
+    /// Returns the change that finalizes the upgrade to `release`.
+    pub fn from_release(release: u32) -> Self {
+        (Entries::new(), release).into()
+    }
+
+    /// Returns the release whose formats the cluster may use. No satellite of an earlier one may run.
+    pub fn get_release(&self) -> u32 {
+        self.finalized_release.max(OLDEST_PEER_RELEASE)
+    }
+
+    /// Describes the problem if the cluster uses the formats of a later release than this one.
+    pub fn check_release(&self) -> Result<(), String> {
+        let release = self.get_release();
+        (release <= RELEASE).then_some(()).ok_or_else(|| {
+            format!(
+                "this program is release {RELEASE}, but `zimra upgrade finalize` has moved the cluster \
+                 to release {release}: install that"
+            )
+        })
+    }
+
+    /// Returns the last release that an operator has finalized.
+    pub fn get_finalized_release(&self) -> Option<u32> {
+        Some(self.finalized_release).filter(|&release| release > 0)
+    }
+
+    /// Raises the table to `other`, and returns whether that changed it.
+    pub fn merge_table(&mut self, other: &Self) -> bool {
+        let is_later = other.finalized_release > self.finalized_release;
+        if is_later {
+            self.finalized_release = other.finalized_release;
+            self.update_digest();
+        }
+        self.merge_entries(other.list_entries()) || is_later
+    }
+
+    fn update_digest(&mut self) {
+        self.digest = u64::from_le_bytes(hash_value(&(&self.slots, self.finalized_release)));
+    }
+
     /// Returns the entry of `satellite`.
     pub fn get_slot(&self, satellite: SatelliteId) -> Slot {
         self.slots.get(&satellite).copied().unwrap_or_default()
@@ -96,7 +138,7 @@ impl SlotTable {
             }
         }
         if has_changed {
-            self.digest = u64::from_le_bytes(hash_value(&self.slots));
+            self.update_digest();
             self.has_retired_slot = self.slots.values().any(|slot| slot.is_retired);
         }
         has_changed
@@ -111,9 +153,17 @@ impl From<Entries> for SlotTable {
     }
 }
 
-impl From<SlotTable> for Entries {
+impl From<(Entries, u32)> for SlotTable {
+    fn from((entries, finalized_release): (Entries, u32)) -> Self {
+        let mut table = Self::from(entries);
+        table.merge_table(&Self { finalized_release, ..Self::default() });
+        table
+    }
+}
+
+impl From<SlotTable> for (Entries, u32) {
     fn from(table: SlotTable) -> Self {
-        table.slots.into_iter().collect()
+        (table.slots.into_iter().collect(), table.finalized_release)
     }
 }
 
@@ -141,6 +191,21 @@ mod tests {
             assert_eq!(build_table(&Vec::from_iter(slots.into_iter().rev())), expected);
         }
         assert_eq!(build_table(&[FIRST]), SlotTable::default());
+    }
+
+    #[test]
+    fn release_only_rises_and_survives_the_encoding() {
+        let release = RELEASE + 1;
+        let (mut first, mut second) = (build_table(&[RETIRED]), SlotTable::from_release(release));
+        assert_eq!(first.get_release(), OLDEST_PEER_RELEASE);
+        assert!(first.merge_table(&second) && second.merge_table(&build_table(&[RETIRED])));
+        assert!(!first.merge_table(&SlotTable::from_release(release - 1)));
+        assert_ne!(first.get_digest(), build_table(&[RETIRED]).get_digest());
+        assert_eq!((first.get_release(), &first), (release, &second));
+        assert_eq!(
+            crate::codec::decode::<SlotTable>(&crate::codec::encode(&first)).unwrap(),
+            first
+        );
     }
 
     #[test]

@@ -23,8 +23,16 @@ pub enum Rules {
 }
 
 impl Rules {
-    /// The rules that a holder sets at the start of its lease.
+    /// The newest rules.
     pub const CURRENT: Self = Self::V0_6;
+
+    /// Returns the rules that a holder sets once the cluster may use the formats of `release`.
+    pub fn from_release(release: u32) -> Self {
+        match release {
+            ..6 => Self::V0_5,
+            6.. => Self::V0_6,
+        }
+    }
 }
 
 /// Raises the [`Rules`] of a cell, and converts its state to them.

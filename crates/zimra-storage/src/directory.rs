@@ -8,7 +8,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use zimra_protocol::SatelliteId;
+use zimra_protocol::{OLDEST_PEER_RELEASE, SatelliteId};
 
 use crate::error::{IoContext, is_media_error};
 use crate::{FORMAT_VERSION, StorageError};
@@ -22,6 +22,7 @@ pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 #[derive(Debug)]
 pub struct SatelliteDirectory {
     path: PathBuf,
+    owner: String,
     _lock: File,
 }
 
@@ -40,8 +41,9 @@ impl SatelliteDirectory {
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path }),
             result => result.describe_error("lock", &path)?,
         }
-        let directory = Self { path, _lock: lock };
-        directory.claim_ownership(format!("satellite {satellite} of cluster {cluster_id:?}"))?;
+        let owner = format!("satellite {satellite} of cluster {cluster_id:?}");
+        let directory = Self { path, owner, _lock: lock };
+        directory.raise_format(OLDEST_PEER_RELEASE)?;
         Ok(directory)
     }
 
@@ -55,21 +57,26 @@ impl SatelliteDirectory {
         measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < RESERVED_BYTES)
     }
 
-    fn claim_ownership(&self, owner: String) -> Result<(), StorageError> {
-        let identity_path = self.path.join(IDENTITY_FILE_NAME);
+    /// Checks the directory's owner, and keeps releases before `version` from opening it.
+    pub fn raise_format(&self, version: u32) -> Result<(), StorageError> {
+        let (identity_path, owner) = (self.path.join(IDENTITY_FILE_NAME), self.owner.clone());
         let content = match fs::read(&identity_path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                return write_identity(&identity_path, &owner);
+                return write_identity(&identity_path, &owner, version);
             }
             Err(error) if is_media_error(&error) => Vec::new(),
             result => result.describe_error("read", &identity_path)?,
         };
         let path = self.path.clone();
         match parse_identity(&content) {
-            Some((FORMAT_VERSION, found)) if found == owner => Ok(()),
+            Some((stored, found))
+                if found == owner && (version..=FORMAT_VERSION).contains(&stored) =>
+            {
+                Ok(())
+            }
             // Raising the version keeps an earlier release from taking new records for damage.
             Some((1..FORMAT_VERSION, found)) if found == owner => {
-                write_identity(&identity_path, &owner)
+                write_identity(&identity_path, &owner, version)
             }
             Some((1..=FORMAT_VERSION, found)) => {
                 Err(StorageError::OtherOwner { path, found: found.to_owned(), expected: owner })
@@ -77,14 +84,14 @@ impl SatelliteDirectory {
             Some((version, _)) => Err(StorageError::OtherFormat { path, version }),
             None => {
                 tracing::warn!(path = %identity_path.display(), "rewriting a damaged identity file");
-                write_identity(&identity_path, &owner)
+                write_identity(&identity_path, &owner, version)
             }
         }
     }
 }
 
-fn write_identity(path: &Path, owner: &str) -> Result<(), StorageError> {
-    let body = format!("format {FORMAT_VERSION}\n{owner}\n");
+fn write_identity(path: &Path, owner: &str, version: u32) -> Result<(), StorageError> {
+    let body = format!("format {version}\n{owner}\n");
     let content = format!("{body}crc32 {:08x}\n", crc32fast::hash(body.as_bytes()));
     // A new file has new blocks, in case the old ones are unreadable.
     remove_if_present(path)?;

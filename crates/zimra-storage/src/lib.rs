@@ -23,5 +23,5 @@ pub use wal::{
     DiskFault, Replay, Submission, Wal, WalConfig, WalEvent, WalLoader, read_scheduler_times,
 };
 
-/// The version of a satellite's directory. Each version can read the records of all earlier ones.
-pub const FORMAT_VERSION: u32 = 6;
+/// The newest version of a satellite's directory. Each version can read the records of all earlier ones.
+pub const FORMAT_VERSION: u32 = zimra_protocol::RELEASE;

@@ -14,11 +14,15 @@ use crate::error::IoContext;
 use crate::{SatelliteDirectory, StorageError, create_directory_with_mode};
 
 const GENERATION_PREFIX: &str = "generation-";
+const RELEASE_PREFIX: &str = "release-";
 
 /// Reads the table in `directory`, which is empty if that does not exist.
 pub fn load_slots(directory: &Path) -> Result<SlotTable, StorageError> {
     let names = list_names(directory)?;
-    Ok(Vec::from_iter(names.iter().filter_map(|name| parse_entry(name))).into())
+    let releases =
+        names.iter().filter_map(|it| it.strip_prefix(RELEASE_PREFIX)?.parse::<u32>().ok());
+    let entries = Vec::from_iter(names.iter().filter_map(|name| parse_entry(name)));
+    Ok((entries, releases.max().unwrap_or(0)).into())
 }
 
 /// Durably raises the table in `directory` to `table`.
@@ -32,6 +36,10 @@ pub fn store_slots(directory: &Path, table: &SlotTable) -> Result<(), StorageErr
         let state = if slot.is_retired { "retired" } else { "active" };
         let name = format!("{id}-{}-{state}-{}", slot.generation, slot.host_generation);
         File::create(directory.join(name)).describe_error("create a file in", directory)?;
+    }
+    if let Some(release) = table.get_finalized_release() {
+        let path = directory.join(format!("{RELEASE_PREFIX}{release}"));
+        File::create(path).describe_error("create a file in", directory)?;
     }
     // Another process may have created a file and not synced it yet.
     sync_directory(directory)
@@ -92,9 +100,9 @@ mod tests {
     fn stale_table_and_stray_file_do_not_lower_the_stored_table() {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("slots");
-        let [old, new] = [(0, true), (8, false)].map(|(generation, is_retired)| {
+        let [old, new] = [(0, true, 6), (8, false, 7)].map(|(generation, is_retired, release)| {
             let slot = Slot { generation, is_retired, host_generation: 3 };
-            SlotTable::from(vec![(SatelliteId(7), slot)])
+            SlotTable::from((vec![(SatelliteId(7), slot)], release))
         });
         for (table, expected) in [(&old, &old), (&new, &new), (&old, &new)] {
             store_slots(&directory, table).unwrap();

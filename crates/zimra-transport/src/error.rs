@@ -16,7 +16,7 @@ pub enum TransportError {
     #[error("the credential belongs to another cluster than the remote end")]
     OtherCluster,
     /// The two sides have no wire version in common.
-    #[error("the remote end does not support wire version {}", zimra_protocol::WIRE_VERSION)]
+    #[error("the remote end does not support wire version {}", zimra_protocol::RELEASE)]
     OtherVersion,
     /// Any other TLS failure.
     #[error("TLS failed: {0}")]

@@ -9,7 +9,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use zimra_protocol::WIRE_VERSION;
+use zimra_protocol::{OLDEST_PEER_RELEASE, RELEASE};
 
 /// The settings for opening and for accepting connections with one certificate.
 #[derive(Clone)]
@@ -39,7 +39,8 @@ impl TlsConfig {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.alpn_protocols = vec![format!("zimra/{WIRE_VERSION}").into_bytes()];
+        let releases = (OLDEST_PEER_RELEASE..=RELEASE).rev();
+        client.alpn_protocols = releases.map(|it| format!("zimra/{it}").into_bytes()).collect();
         // The next connection goes to another satellite, which could not resume the session.
         client.resumption = Resumption::disabled();
 

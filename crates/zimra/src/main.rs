@@ -14,6 +14,7 @@ mod retirement;
 mod status;
 mod terminal;
 mod up;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -39,6 +40,9 @@ enum Command {
     Status(status::Arguments),
     /// Move all cells off a host, so that it is safe to stop
     Drain(maintenance::DrainArguments),
+    /// Report or end a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Give the satellites of a lost host to another machine
     Replace(maintenance::ReplaceArguments),
     /// Ban a satellite and its disk for good
@@ -83,6 +87,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             }
         }
         Command::Drain(arguments) => run_async(arguments.run())?,
+        Command::Upgrade(command) => run_async(command.run())?,
         Command::Replace(arguments) => run_async(arguments.run())?,
         Command::Retire(arguments) => run_async(arguments.run())?,
         Command::Admit(arguments) => run_async(arguments.run())?,

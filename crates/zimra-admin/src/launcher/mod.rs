@@ -56,6 +56,7 @@ impl Launcher {
         raise_descriptor_limit(cluster)?;
         preflight::check_ports(cluster, host)?;
         let slots = cluster.load_slots()?;
+        slots.check_release().map_err(anyhow::Error::msg)?;
         let (stop_sender, stop) = oneshot::channel();
         let supervision =
             supervise_host(cluster.clone(), host, executable.to_owned(), slots, socket, stop);
@@ -139,7 +140,7 @@ async fn watch_slots(cluster: &Cluster, host: usize, slots: &watch::Sender<SlotT
         loop {
             time::sleep(SLOT_POLL_INTERVAL).await;
             if let Ok(stored) = cluster.load_slots() {
-                slots.send_if_modified(|table| table.merge_entries(stored.list_entries()));
+                slots.send_if_modified(|table| table.merge_table(&stored));
             }
         }
     };

@@ -226,6 +226,7 @@ mod tests {
                 pid: 1,
                 data_directory: String::new(),
                 is_draining: draining.contains(&satellite),
+                release: 0,
                 slot_digest: 0,
                 setting_hashes: Vec::new(),
                 replicas: vec![replica],

@@ -58,15 +58,23 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 
 /// Proposes the current rules, which also start the clock. The next tick repeats a proposal that fails.
 fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
-    if clock.get_rules() < Rules::CURRENT {
-        drop(service.propose_in_background(cell, SetRules(Rules::CURRENT)));
+    if let Some(command) = find_rules_change(service, clock) {
+        drop(service.propose_in_background(cell, command));
     }
+}
+
+/// The rules of a new release wait until its upgrade is finalized.
+fn find_rules_change(service: &Service, clock: CellClock) -> Option<SetRules> {
+    let rules = (clock.get_rules() < Rules::CURRENT)
+        .then(|| Rules::from_release(service.host.get_slots().get_release()))?;
+    (clock.get_rules() < rules).then_some(SetRules(rules))
 }
 
 /// Returns once `cell` has the current rules, for a read that depends on the conversion to them.
 pub(crate) async fn commit_current_rules(service: &Service, cell: CellId) -> Result<(), Error> {
-    if service.host.read_cell(cell)?.clock.get_rules() < Rules::CURRENT {
-        Box::pin(service.propose_command(cell, SetRules(Rules::CURRENT))).await?;
+    let clock = service.host.read_cell(cell)?.clock;
+    if let Some(command) = find_rules_change(service, clock) {
+        Box::pin(service.propose_command(cell, command)).await?;
     }
     Ok(())
 }

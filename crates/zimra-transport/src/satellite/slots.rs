@@ -46,12 +46,16 @@ impl Slots {
         &self,
         entries: impl IntoIterator<Item = (SatelliteId, Slot)>,
     ) -> Arc<SlotTable> {
+        self.merge_table(&Vec::from_iter(entries).into())
+    }
+
+    /// Raises the table to `change`, and returns it.
+    pub fn merge_table(&self, change: &SlotTable) -> Arc<SlotTable> {
         let mut current = self.lock_table();
-        let mut new_entries = Vec::from_iter(entries);
         // A shared table is copied only if it may change.
-        new_entries.retain(|(satellite, slot)| current.get_slot(*satellite) != *slot);
-        let has_changed =
-            !new_entries.is_empty() && Arc::make_mut(&mut current).merge_entries(new_entries);
+        let may_change = change.get_finalized_release() > current.get_finalized_release()
+            || change.list_entries().any(|(satellite, slot)| current.get_slot(satellite) != slot);
+        let has_changed = may_change && Arc::make_mut(&mut current).merge_table(change);
         let table = current.clone();
         self.digest.store(table.get_digest(), Ordering::Release);
         drop(current);

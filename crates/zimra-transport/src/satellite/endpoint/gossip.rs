@@ -85,7 +85,7 @@ impl Endpoint {
                 self.record_slot_digest(from, digest);
             }
             Gossip::Reply(digest, table) => {
-                self.network.slots.merge_entries(table.iter().flat_map(SlotTable::list_entries));
+                self.network.slots.merge_table(&table.unwrap_or_default());
                 self.record_slot_digest(from, digest);
             }
         }
