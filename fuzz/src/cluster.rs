@@ -178,7 +178,7 @@ impl Outputs for SatelliteOutputs<'_> {
             .push_back((self.satellite, Input::JobFinished(job.run_after_delay(Duration::ZERO))));
     }
 
-    fn reply_to_admin(&mut self, _: u64, _: Result<(), Error>) {}
+    fn reply_to_admin(&mut self, _: u64, _: Result<zimra_protocol::admin::AdminResponse, Error>) {}
 
     fn prepare_connection(&mut self, _: SatelliteId) {}
 

@@ -38,7 +38,9 @@ test("chat", async (suite) => {
 
       await peerPage.evaluate(`location.hash = "#/settings"`);
       await peerPage.locator(".switch input:checked").click();
-      await peerPage.locator(".switch input:enabled:not(:checked)").waitFor();
+      await peerPage
+        .locator(".switch:has-text('Show others') input:enabled:not(:checked)")
+        .waitFor();
       await submitText(page, "second");
       await peerPage.evaluate(`location.hash = "#/chat/${chatId}"`);
       await waitUntil("it is read", async () => (await getRow(rafi)).read_sequence === 2);

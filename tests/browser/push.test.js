@@ -82,6 +82,9 @@ test("push", async (suite) => {
     ["--profile", profilePath],
   );
   suite.after(() => rm(directory, { recursive: true }));
+  // A request causes no push.
+  const acceptEveryone = (user) =>
+    user.callApi("PATCH", "/accounts/me/settings", { conversations_from: "everyone" });
   const waitForPush = async (name) => {
     await waitUntil(`a push to ${name} arrives`, () => requests.has(`/${name}`));
     return requests.get(`/${name}`);
@@ -89,6 +92,7 @@ test("push", async (suite) => {
 
   await suite.test("a closed page is notified, also after an owner's crash", async (context) => {
     const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    await acceptEveryone(amara);
     const chatId = await rafi.createConversation([amara]);
     const { subscription, decryptBody } = createDevice(origin, "browser");
     const page = await openScreen(context, amara, "settings");
@@ -154,6 +158,7 @@ test("push", async (suite) => {
       await signUp("rafi"),
       await signUp("chidi"),
     ];
+    await Promise.all([amara, chidi].map(acceptEveryone));
     await amara.callApi("PUT", "/push", createDevice(silentOrigin, "silent").subscription);
     await chidi.callApi("PUT", "/push", createDevice(origin, "other").subscription);
     await rafi.sendMessage(await rafi.createConversation([amara]), "first");

@@ -20,6 +20,9 @@ UNSTATED_RULES = [
     # A push subscription comes from a push service.
     "^keys.(p256dh|auth) must be",
     "^this cluster sends no pushes",
+    "^recovery_code must have 32",
+    "must have exactly one of account_id",
+    "expected an RFC 3339 time before",
     # Fields depend on each other.
     "cannot be combined with",
     "is required with",

@@ -12,6 +12,7 @@ mod fault;
 mod fixed_keys;
 mod launcher;
 mod maintenance;
+mod moderation;
 mod recovery;
 mod restore_detection;
 mod retirement;
@@ -24,6 +25,7 @@ pub use client::AdminClient;
 pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};
 pub use launcher::{Launcher, list_pids, raise_descriptor_limit};
+pub use moderation::{CellListing, Moderator};
 pub use status::{
     ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
     SatelliteFault, SatelliteStatus, serialize_cell,

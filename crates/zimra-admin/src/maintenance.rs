@@ -1,21 +1,15 @@
-//! Operator procedures: replacing hosts, restores, suspensions.
+//! Operator procedures: replacing hosts, and restores.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
 use zimra_protocol::STRICT_GENERATION_FLAG;
-use zimra_protocol::admin::{AccountSelector, AdminRequest, CoreRequest, ReplicaFilter};
 
-use crate::status::is_retired;
 use crate::{AdminClient, Cluster, ClusterStatus};
 
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The number of satellites that are asked to route a request before it fails.
-const ROUTING_ATTEMPT_COUNT: usize = 5;
-/// They are the first of this many slots that are not retired.
-const ROUTING_CANDIDATE_COUNT: usize = 32;
 
 impl AdminClient {
     /// Polls the cluster's status until `is_done` accepts it or `timeout` has passed, and returns
@@ -61,25 +55,6 @@ impl AdminClient {
         let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
         config.restore_generation = select_next_generation(previous)? | STRICT_GENERATION_FLAG;
         self.cluster.update_config(config)
-    }
-
-    /// Suspends or reinstates `account`.
-    pub async fn set_suspended(&self, account: AccountSelector, is_suspended: bool) -> Result<()> {
-        let request =
-            AdminRequest::Core(CoreRequest::Suspend { account, is_suspended, key: rand::random() });
-        let mut failures = Vec::new();
-        let mut satellites = self.list_satellites();
-        satellites.truncate(ROUTING_CANDIDATE_COUNT);
-        let reports = self.fetch_reports(satellites.clone(), ReplicaFilter::None).await;
-        satellites.retain(|satellite| !is_retired(&reports[satellite]));
-        // Satellites with consecutive ids are on different hosts.
-        for satellite in satellites.into_iter().take(ROUTING_ATTEMPT_COUNT) {
-            match self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await {
-                Err(error) if error.code.is_retryable() => failures.push(error.detail),
-                result => return Ok(result.map(drop)?),
-            }
-        }
-        bail!("no satellite completed the request: {}", failures.join("; "))
     }
 }
 

@@ -21,6 +21,7 @@ mod event_buffer;
 mod event_stream;
 mod media;
 mod response;
+mod safety;
 mod session;
 mod sockets;
 mod status;
@@ -33,9 +34,10 @@ pub use response::{Acknowledged, FromResponse, MessagePage};
 pub use session::Session;
 pub use status::{ChangeCause, RetryTrace, SatelliteChange, Statistics};
 pub use zimra_orbit::Location;
+pub use zimra_protocol::moderation::{ReportReason, Target as ReportTarget};
 pub use zimra_protocol::{
     AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, MediaId, PostId,
-    SessionId, Token, UploadId, api,
+    RecoveryCode, SessionId, Token, UploadId, api,
 };
 
 /// The client's logic without a task, for the simulator and the benchmark. It is no stable interface.

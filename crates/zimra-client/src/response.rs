@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use zimra_protocol::api::{
-    AccountSummary, Conversation, Credentials, FeedPage, LikeChange, Media, Message,
-    NotificationPage, Page, Post, Profile, PushStatus, Receipt, Response, SessionInfo, Settings,
-    SyncPage, Upload,
+    AccountSummary, Conversation, Credentials, ExportPage, FeedPage, LikeChange, Media, Message,
+    NotificationPage, Page, Post, Profile, PushStatus, Receipt, Recovery, Response, SessionInfo,
+    Settings, SyncPage, Upload,
 };
 use zimra_protocol::codec::{DecodeError, Encoded};
-use zimra_protocol::{Error, ErrorCode};
+use zimra_protocol::{Error, ErrorCode, RecoveryCode};
 
 /// A post or message that is stored on at least two satellites.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +53,9 @@ implement_from_response! {
     Vec<SessionInfo>: Response::Sessions(sessions) => sessions,
     Profile: Response::Profile(profile) => profile,
     Settings: Response::Settings(settings) => settings,
+    RecoveryCode: Response::RecoveryCode(code) => code,
+    Recovery: Response::Recovery(recovery) => recovery,
+    ExportPage: Response::Export(page) => *page,
     Page<AccountSummary>: Response::Accounts(page) => page,
     Post: Response::Post(post, _) => decode_post(&post)?,
     Acknowledged<Post>: Response::Post(post, receipt) => Self { value: decode_post(&post)?, receipt },

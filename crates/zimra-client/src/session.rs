@@ -127,7 +127,12 @@ impl Session {
 
     /// Sets whether [`Self::set_positions`] tells peers how far the account has read.
     pub async fn set_read_sharing(&self, is_shared: bool) -> Result<Settings, Error> {
-        self.execute(AccountRequest::UpdateSettings { share_read_position: Some(is_shared) }).await
+        let share_read_position = Some(is_shared);
+        self.execute(AccountRequest::UpdateSettings {
+            share_read_position,
+            conversations_from: None,
+        })
+        .await
     }
 
     /// Returns the cluster's key for subscribing to pushes, and this session's subscription.
@@ -381,7 +386,7 @@ impl Session {
         self.execute(ConversationRequest::SetReaction { conversation_id, sequence, emoji }).await
     }
 
-    /// Replaces one of the account's messages, and its edits, with tombstones.
+    /// Replaces a message and its edits with tombstones, as its sender or as an admin of its group.
     pub async fn delete_message(
         &self,
         conversation_id: ConversationId,

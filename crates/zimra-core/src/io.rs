@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{
@@ -64,7 +65,7 @@ pub trait Outputs {
         self.send_to_client(connection, ServerFrame::Response { id, result });
     }
     /// Answers an [`Input::Admin`].
-    fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>);
+    fn reply_to_admin(&mut self, id: u64, result: Result<AdminResponse, Error>);
     /// Writes and syncs `operations`, then reports [`Input::LogSynced`].
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>);
     /// Runs `job` on a background thread, then reports [`Input::JobFinished`]. The core bounds the

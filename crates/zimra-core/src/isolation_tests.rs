@@ -47,7 +47,7 @@ impl Outputs for RecordedOutputs {
         }
     }
 
-    fn reply_to_admin(&mut self, _: u64, _: Result<(), Error>) {}
+    fn reply_to_admin(&mut self, _: u64, _: Result<zimra_protocol::admin::AdminResponse, Error>) {}
     fn write_log(&mut self, _: u64, _: Vec<LogOperation>) {}
     fn run_job(&mut self, _: Job) {}
     fn prepare_connection(&mut self, _: SatelliteId) {}

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
+use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
@@ -644,14 +645,17 @@ fn list_directory_groups(
         })
 }
 
-async fn execute_admin_request(leases: &Leases, request: CoreRequest) -> Result<(), Error> {
+async fn execute_admin_request(
+    leases: &Leases,
+    request: CoreRequest,
+) -> Result<AdminResponse, Error> {
     let Leases { worker, groups, creation, progress, service, .. } = leases;
-    match request {
+    let result = match request {
         CoreRequest::Import { cell, batch } => service.import_batch(cell, batch).await,
         CoreRequest::Archive { cell } => service.archive_cell(cell).await,
         CoreRequest::RecoverArchive { cell } => service.recover_archive(cell).await,
-        CoreRequest::Suspend { account, is_suspended, key } => {
-            service.suspend_account(account, is_suspended, key).await
+        CoreRequest::Moderate(request) => {
+            return service.moderate(request).await.map(AdminResponse::Moderation);
         }
         CoreRequest::ForceRecovery { group, previous_lease_number } => {
             let mut first_lease_number = creation.claim_before_recovery(group).await?;
@@ -677,5 +681,6 @@ async fn execute_admin_request(leases: &Leases, request: CoreRequest) -> Result<
             engine.store_past_lease(now, GroupId::Cell { cell, attempt: 0 }, lease_number);
             Ok(())
         }
-    }
+    };
+    result.map(|()| AdminResponse::Done)
 }

@@ -41,6 +41,7 @@ impl Display for Content {
         let (label, digest) = match self {
             Self::Text(digest) => ("text", digest),
             Self::GroupChange(digest) => ("group change", digest),
+            Self::Withheld => return formatter.write_str("withheld record"),
             Self::Deleted => return formatter.write_str("tombstone"),
         };
         write!(formatter, "{label} {:08x}", u32::from_le_bytes(digest.0))

@@ -261,6 +261,8 @@ pub enum Content {
     GroupChange(Digest),
     /// A tombstone.
     Deleted,
+    /// A record of a group without its content, because the reader blocks its sender.
+    Withheld,
 }
 
 /// A conversation as one member sees it.

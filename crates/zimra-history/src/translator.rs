@@ -85,6 +85,7 @@ impl Translator {
                 Reply::PositionEvent { conversation, positions }
             }
             EventBody::CaughtUp
+            | EventBody::Settings { .. }
             | EventBody::Notification { .. }
             | EventBody::NotificationsRead { .. } => Reply::Done,
         }
@@ -145,6 +146,7 @@ impl Translator {
             | PostRequest::ListLikes { .. }
             | PostRequest::ListNotifications { .. }
             | PostRequest::MarkNotificationsRead { .. }
+            | PostRequest::RemoveReply { .. }
             | PostRequest::ListFollowing { .. }
             | PostRequest::ListBlocks { .. } => return None,
         })
@@ -226,6 +228,8 @@ impl Translator {
             }
             ConversationRequest::CreateConversation { .. }
             | ConversationRequest::ListConversations { allow_unresolved: true, .. }
+            | ConversationRequest::UpdateRow { .. }
+            | ConversationRequest::ListConversationsInState { .. }
             | ConversationRequest::SetTitle { .. } => return None,
         })
     }
@@ -343,6 +347,7 @@ impl Translator {
 fn translate_message(message: &Message) -> Entry {
     let sender = message.sender_id;
     let content = match &message.content {
+        _ if message.is_withheld() => Content::Withheld,
         MessageContent::Text(text) => {
             let quote = message.details.as_ref().and_then(|it| it.reply_to_sequence);
             Content::Text(hash_message(sender, text, quote))

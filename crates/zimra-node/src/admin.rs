@@ -30,7 +30,7 @@ pub(crate) enum Message {
     Socket(AcceptedSocket),
     CoreReply {
         id: u64,
-        result: Result<(), Error>,
+        result: Result<AdminResponse, Error>,
     },
     WorkerStatus {
         id: u64,
@@ -155,7 +155,7 @@ impl Admin {
             CoreRequest::CreateEmptyReplica { shard } => {
                 GroupId::Directory(*shard).select_worker(layout)
             }
-            CoreRequest::Suspend { .. } => 0,
+            CoreRequest::Moderate(_) => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);
         self.satellite
@@ -199,7 +199,7 @@ impl Admin {
         match message {
             Message::Socket(socket) => self.endpoint.adopt_socket(socket),
             Message::CoreReply { id, result } => {
-                self.merge_reply(id, |merged| *merged = result.map(|()| AdminResponse::Done));
+                self.merge_reply(id, |merged| *merged = result);
             }
             Message::WorkerStatus {
                 id,

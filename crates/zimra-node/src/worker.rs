@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use zimra_core::{CachedPage, ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
+use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{
@@ -253,7 +254,7 @@ impl Outputs for WorkerIo<'_> {
         self.terminals.send_reply(connection, Reply::Page(id, Some(page)));
     }
 
-    fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {
+    fn reply_to_admin(&mut self, id: u64, result: Result<AdminResponse, Error>) {
         self.satellite.start_admin().send_message(admin::Message::CoreReply { id, result });
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::import::ImportBatch;
+use crate::moderation::{ModerationRequest, ModerationResponse};
 use crate::{
     AccountId, CellId, Error, GroupId, Histogram, LeaseNumber, SatelliteId, SlotTable, Timestamp,
 };
@@ -49,15 +50,14 @@ pub enum AdminRequest {
     MergeSlots(SlotTable),
 }
 
-/// An operator's request to a node core. Each returns `Done`.
+/// An operator's request to a node core. Each returns `Done`, unless it names another result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum CoreRequest {
     /// Imports into `cell`, and creates it if necessary. Any worker of any satellite routes it.
     Import { cell: CellId, batch: ImportBatch },
-    /// Suspends or reinstates an account. Any worker of any satellite routes it. All attempts of one
-    /// command have the same random `key`, so that a delayed one cannot reverse a later command.
-    Suspend { account: AccountSelector, is_suspended: bool, key: [u8; 16] },
+    /// Returns `Moderation`.
+    Moderate(ModerationRequest),
     /// Recovers `group` from the replicas that are reachable, which may lose data. It is sent to
     /// the worker that has a replica. `previous_lease_number` is from the group's last forced
     /// recovery, which no reachable satellite may know of, or 0.
@@ -139,6 +139,8 @@ pub enum AdminResponse {
     LauncherReply(Vec<u8>),
     /// The satellite's slot table.
     Slots(SlotTable),
+    /// The result of a [`CoreRequest::Moderate`].
+    Moderation(ModerationResponse),
 }
 
 /// The hash of one setting's value.

@@ -24,9 +24,11 @@ pub mod limits;
 mod log;
 mod media_store;
 mod memory;
+pub mod moderation;
 pub mod prefetch;
 mod public_ids;
 mod push_sender;
+mod recovery_code;
 mod release;
 mod scheduling;
 mod slots;
@@ -51,6 +53,7 @@ pub use public_ids::{
     AccountId, ConversationId, Cursor, MediaId, ParseIdError, PostId, SessionId, Token, UploadId,
 };
 pub use push_sender::{PUSH_TIMEOUT, PushResult, PushResultSlot, PushSender};
+pub use recovery_code::RecoveryCode;
 pub use release::{OLDEST_PEER_RELEASE, RELEASE};
 pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};

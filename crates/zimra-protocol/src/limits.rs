@@ -88,3 +88,14 @@ pub fn check_stream_count(stream_count: usize) -> Result<(), Error> {
     let detail = format!("an account has at most {MAX_EVENT_STREAMS} event streams");
     Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(Duration::from_secs(5)))
 }
+
+/// The time for which a recovery code from an operator works, on the cell's clock.
+pub const ISSUED_CODE_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// The reports that an account can make in a day.
+pub const MAX_DAILY_REPORTS: u32 = 20;
+/// The comment of a report.
+pub const MAX_COMMENT_BYTES: usize = 1024;
+/// The time after which a report that is not resolved is erased, on the cell's clock.
+pub const REPORT_RETENTION: Duration = Duration::from_secs(90 * 24 * 3600);
+/// The posts or accounts of one page of an export, and the records that it reads of a conversation.
+pub const EXPORT_PAGE_ITEMS: u32 = 100;

@@ -46,6 +46,7 @@ pub enum CellCall {
     Recovery(recovery::CellCall),
     Media(media::CellCall),
     Push(push::CellCall),
+    Moderation(crate::moderation::CellCall),
 }
 
 /// The reply to a [`CellCall`].
@@ -61,6 +62,7 @@ pub enum CellReply {
     Recovery(recovery::CellReply),
     Media(media::CellReply),
     Push(push::CellReply),
+    Moderation(crate::moderation::CellReply),
 }
 
 /// A call to one worker of one satellite.

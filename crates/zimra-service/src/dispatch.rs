@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{Operation, PostRequest, Request, Response, SyncPosition};
 use zimra_protocol::import::ImportBatch;
+use zimra_protocol::moderation::{ModerationRequest, ModerationResponse};
 use zimra_protocol::{CellId, Error, MonotonicTime, Priority, SatelliteId, Token, WorkClass};
 use zimra_social::{Effect, Effects, PrefetchBatch, prefetch_value};
 
@@ -14,7 +14,9 @@ use crate::{
     CallOptions, CellCall, CellReply, ReplyWindow, Service, StreamRequest, WorkerCall, WorkerReply,
     recovery,
 };
-use crate::{accounts, archive, clock, handoff_flush, media, messaging, outbox, publishing};
+use crate::{
+    accounts, archive, clock, handoff_flush, media, messaging, moderation, outbox, publishing,
+};
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
     timeout: Duration::from_secs(10),
@@ -139,6 +141,9 @@ impl Service {
             CellCall::Push(call) => {
                 Box::pin(push::handle_cell_call(self, cell, call)).await.map(CellReply::Push)
             }
+            CellCall::Moderation(call) => Box::pin(moderation::handle_cell_call(self, cell, call))
+                .await
+                .map(CellReply::Moderation),
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }
@@ -200,13 +205,20 @@ impl Service {
         self.host.call_cell(cell, CellCall::ReplaceLostRecords, IMPORT_OPTIONS).await.map(drop)
     }
 
-    /// Suspends or reinstates an account, once for each `key`. It runs on any worker.
-    pub async fn suspend_account(
+    /// Answers an operator. It runs on any worker.
+    pub async fn moderate(&self, request: ModerationRequest) -> Result<ModerationResponse, Error> {
+        moderation::handle_request(self, request).await
+    }
+
+    /// Suspends or reinstates an account, once for each `key`, without logging that.
+    #[cfg(test)]
+    pub(crate) async fn suspend_account(
         &self,
-        account: AccountSelector,
+        account: zimra_protocol::admin::AccountSelector,
         is_suspended: bool,
         key: [u8; 16],
     ) -> Result<(), Error> {
+        let account = accounts::resolve_account(self, &account).await?;
         accounts::suspend_account(self, account, is_suspended, key).await
     }
 

@@ -388,16 +388,21 @@ fn create_refusal(detail: &'static str) -> Error {
 /// Returns how many of the longest texts the reply to a read can equal in size. Writes have rate
 /// limits instead, and clients probe satellites with profile reads, which must not wait.
 fn count_reply_items(operation: &Operation) -> Option<u32> {
-    use ConversationRequest::{ListConversations, ListMessages};
+    use ConversationRequest::{ListConversations, ListConversationsInState, ListMessages};
     use PostRequest::{GetFeed, ListPosts, ListReplies};
     let item_count = match operation {
         Operation::Post(GetFeed { limit, .. })
-        | Operation::Conversation(ListMessages { limit, .. } | ListConversations { limit, .. }) => {
-            *limit
-        }
+        | Operation::Conversation(
+            ListMessages { limit, .. }
+            | ListConversations { limit, .. }
+            | ListConversationsInState { limit, .. },
+        ) => *limit,
         Operation::Post(ListPosts { page, .. } | ListReplies { page, .. }) => page.limit,
         Operation::Post(PostRequest::ListNotifications { page }) => page.limit,
         Operation::Post(PostRequest::GetPosts { post_ids }) => post_ids.len() as u32,
+        Operation::Account(zimra_protocol::api::AccountRequest::Export { .. }) => {
+            zimra_protocol::limits::EXPORT_PAGE_ITEMS
+        }
         Operation::Account(_) => return None,
         _ if operation.is_write() => return None,
         // The longest of the others is a group with all its members.

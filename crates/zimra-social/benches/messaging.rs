@@ -108,6 +108,7 @@ fn measure_list(row_count: u32) {
             RowRange::ActiveBefore(u64::MAX),
             20,
             &[],
+            |_| true,
         ));
     }
     let page_ns = (start.elapsed() / REPEAT_COUNT).as_nanos();

@@ -33,6 +33,7 @@ pub enum Command {
     Media(media::Command),
     Push(push::Command),
     Engagement(engagement::Command),
+    Moderation(crate::moderation::Command),
 }
 
 impl Command {
@@ -96,6 +97,7 @@ pub enum Outcome {
     Media(media::Outcome),
     Push(push::Outcome),
     Engagement(engagement::Outcome),
+    Moderation(crate::moderation::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.

@@ -49,5 +49,7 @@ fn payloads_match_their_golden_file() {
         .add_type::<crate::engagement::Contribution>("contribution")
         .add_type::<crate::engagement::StoredCounts>("counts")
         .add_type::<crate::engagement::StoredNotification>("notification")
+        .add_type::<crate::moderation::StoredReport>("report")
+        .add_type::<zimra_protocol::moderation::Act<crate::moderation::TargetKey>>("act")
         .assert_file("golden/payloads.txt");
 }

@@ -20,6 +20,7 @@ mod golden_tests;
 mod keyed_write;
 pub mod media;
 pub mod messaging;
+pub mod moderation;
 pub mod outbox;
 mod outbox_series;
 pub mod publishing;

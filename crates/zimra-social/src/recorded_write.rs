@@ -121,14 +121,21 @@ fn apply_once(
 }
 
 /// Returns whether a fence needs no stored success of `command`: a group and a deleted account prove
-/// their own, `RequireMessage` only precedes a write, and positions can be set again with a new key.
+/// their own, a requirement or refusal only precedes a write, and positions can be set again with a new key.
 /// Replay fixes this list for existing commands.
 fn omits_success(command: &Command) -> bool {
-    use messaging::Command::{CreateGroup, RequireMessage, SetPositions};
+    use messaging::Command::{
+        CreateGroup, RefuseConversation, RequireAdmin, RequireMessage, SetPositions,
+    };
     matches!(
         command,
-        Command::Messaging(CreateGroup(_) | RequireMessage(_) | SetPositions(_))
-            | Command::Accounts(accounts::Command::DeleteAccount(_))
+        Command::Messaging(
+            CreateGroup(_)
+                | RequireMessage(_)
+                | RefuseConversation(_)
+                | RequireAdmin(_)
+                | SetPositions(_)
+        ) | Command::Accounts(accounts::Command::DeleteAccount(_))
     )
 }
 

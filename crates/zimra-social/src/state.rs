@@ -65,6 +65,10 @@ pub struct CellState {
     pub push: Subscriptions,
     /// Likes, the counts of posts, and notifications.
     pub engagement: Engagement,
+    /// The hashes of the codes that replace forgotten passwords.
+    pub recovery_codes: accounts::RecoveryCodes,
+    /// The open reports of the cell's accounts.
+    pub reports: crate::moderation::Reports,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -123,6 +127,9 @@ checkpoint_fields!(CellState {
     push,
     engagement,
     follow_histories.backfills,
+    recovery_codes,
+    messaging.row_settings,
+    reports,
 });
 
 impl CellState {
@@ -149,6 +156,8 @@ impl CellState {
             media: MediaState::default(),
             push: Subscriptions::default(),
             engagement: Engagement::default(),
+            recovery_codes: Table::default(),
+            reports: Default::default(),
         }
     }
 
@@ -242,11 +251,15 @@ impl CellState {
             }
             Command::Media(command) => media::apply_command(self, command).map(Outcome::Media),
             Command::Push(command) => push::apply_command(self, command).map(Outcome::Push),
+            Command::Moderation(command) => {
+                crate::moderation::apply_command(self, command, effects).map(Outcome::Moderation)
+            }
             Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),
             Command::AdvanceClock(command) => {
                 clock::advance_clock(self, command);
+                crate::moderation::expire_reports(self);
                 Ok(Outcome::ClockAdvanced)
             }
             Command::SetRules(command) => {

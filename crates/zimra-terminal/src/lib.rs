@@ -24,5 +24,6 @@ pub use caller::get_bearer_token;
 pub use certificate::TlsFiles;
 pub use monitoring::encode_registry;
 pub use problem::Problem;
+pub use routes::encode_export_page;
 pub use server::{BindError, Terminal};
 pub use web::build_file_router;

@@ -7,14 +7,16 @@ use utoipa::{IntoParams, OpenApi, PartialSchema, ToSchema};
 use zimra_protocol::limits::IDEMPOTENCY_KEY_BYTES;
 
 use crate::caller::KEY_HEADER;
-use crate::model::{ConversationEvent, Cursor, GapEvent, PeerPositionEvent, ReadEvent};
+use crate::model::{
+    ConversationEvent, Cursor, GapEvent, PeerPositionEvent, ReadEvent, SettingsEvent,
+};
 use crate::problem::{self, Problem};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Zimra", description = "The HTTP API of a Zimra terminal."),
     security(("token" = [])),
-    components(schemas(Problem, Cursor, crate::routes::NotificationEvent, GapEvent, PeerPositionEvent, ReadEvent, ConversationEvent))
+    components(schemas(Problem, Cursor, crate::routes::NotificationEvent, GapEvent, PeerPositionEvent, ReadEvent, ConversationEvent, SettingsEvent))
 )]
 pub(crate) struct BaseDocument;
 

@@ -59,6 +59,8 @@ const FILES: &[(&str, &str)] = embed_files![
     "/views/posts.js",
     "/views/profile.js",
     "/views/push-switch.js",
+    "/views/recovery.js",
+    "/views/safety.js",
     "/views/settings.js",
     "/views/sign-in.js",
     "/views/thread.js",

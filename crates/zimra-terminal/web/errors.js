@@ -6,7 +6,7 @@ const TEXTS_BY_CODE = {
 	invalid_credentials: "The handle or password is wrong.",
 	handle_taken: "That handle is taken. Choose another.",
 	forbidden: "You are not allowed to do that.",
-	blocked: "One of you has blocked the other, or the account is deleted.",
+	blocked: "One of you has blocked the other, or the account is deleted or accepts no strangers.",
 	suspended: "Your account is suspended.",
 	not_found: "That is no longer available.",
 	cursor_expired: "This list has changed. Open it again.",
@@ -22,6 +22,8 @@ const TEXTS_BY_FIELD = {
 
 	"rate_limited byte_count": "You have reached the daily limit for files.",
 	"forbidden role": "A group needs an admin. Make another member an admin first.",
+	"invalid_credentials recovery_code":
+		"The handle or code is wrong, or the code is no longer valid.",
 	"invalid_credentials password": "The password is wrong.",
 	"invalid_credentials current_password": "The current password is wrong.",
 };
@@ -32,6 +34,7 @@ const RULES_BY_FIELD = {
 	password: "A password needs at least 8 characters, and at most about 1,000.",
 	display_name: "A name must be one short line of visible text.",
 	title: "A title must be one short line of visible text.",
+	recovery_code: "A recovery code has 32 digits and letters from a to f.",
 	bio: "The bio is too long.",
 	text: "The text is too long.",
 	byte_count: "A file must have between 1 byte and 1 MB.",

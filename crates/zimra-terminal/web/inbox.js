@@ -37,7 +37,9 @@ const pendingLoads = new Map();
 /** Returns the conversations, most recently active first. */
 export function listConversations() {
 	const ranks = [...activityRanks].sort(([, first], [, second]) => second - first);
-	return ranks.flatMap(([conversationId]) => conversations.get(conversationId) ?? []);
+	return ranks
+		.flatMap(([conversationId]) => conversations.get(conversationId) ?? [])
+		.filter(({state}) => state !== "hidden");
 }
 
 /** Loads the first page, once. Whatever happens after it resolves arrives as an event. */
@@ -52,7 +54,9 @@ export async function refreshPeers() {
 		const query = `allow_unresolved=true&limit=${MAX_PAGE_ITEMS}&since=${peerCursor ?? firstCursor}`;
 		/** @type {SyncList<Conversation>} */
 		const page = await getResource(`/conversations?${query}`);
-		for (const {conversation_id, peer} of page.items) {
+		for (const {conversation_id, peer, state} of page.items) {
+			const known = conversations.get(conversation_id);
+			if (known && known.state !== state) loadConversation(conversation_id);
 			if (peer) Object.assign(conversations.get(conversation_id) ?? {}, {peer});
 		}
 		[peerCursor, hasMore] = [page.since_cursor, page.has_more];
@@ -123,7 +127,12 @@ export async function followEvents() {
 function applyEvent({name, data}) {
 	if (!data.conversation_id) return;
 	const isJoin = name === "conversation" && !data.deleted_sequence;
-	if (name === "message" || name === "gap" || isJoin) {
+	if (
+		name === "message" ||
+		name === "gap" ||
+		isJoin ||
+		(name === "settings" && !activityRanks.has(data.conversation_id))
+	) {
 		activityRanks.set(data.conversation_id, (newestRank += 1));
 	}
 	const conversation = conversations.get(data.conversation_id);
@@ -133,7 +142,10 @@ function applyEvent({name, data}) {
 	const applyData = {read: applyRead, message: applyMessage, peer_position: applyPositions}[name];
 	const isApplied = conversation && applyData?.(conversation, data);
 	// Not awaited, so that one unreachable conversation delays no other.
-	if (!isApplied) loadConversation(data.conversation_id);
+	// Reading or answering a request accepts it, and a record shows a hidden conversation again.
+	const isOwn = name === "read" || isOwnAccount(data.sender_id);
+	if (conversation?.state === "request" && isOwn) conversation.state = "active";
+	if (!isApplied || conversation.state === "hidden") loadConversation(data.conversation_id);
 	inboxChanged.emit();
 }
 

@@ -13,7 +13,7 @@ import {
 } from "./outbox.js";
 import {reportDeliveries} from "./positions.js";
 import {keepScrollPosition, recordVisit} from "./scroll.js";
-import {credentials, replaceCredentials, sessionSignal} from "./session.js";
+import {credentials, replaceCredentials, sessionSignal, showCodeReminder} from "./session.js";
 import {handleRevocation, sendRevocations} from "./sign-out.js";
 import {findView, loadView, preloadViews} from "./view-loader.js";
 import {renderList} from "./views/components.js";
@@ -73,7 +73,9 @@ function showConnectivity(connectivity) {
 
 /** Counts the conversations that have an unread or a refused message. */
 function showUnreadCount() {
-	const unread = [...conversations.values()].filter(({unread_count}) => unread_count);
+	const unread = [...conversations.values()].filter(
+		it => it.unread_count && it.state !== "hidden" && !it.muted_until,
+	);
 	const unreadIds = unread.map(({conversation_id}) => conversation_id);
 	const count = new Set([...unreadIds, ...listRefusedMessages().map(getConversationId)]).size;
 	getElement("unread-count").textContent = count ? String(count) : "";
@@ -109,6 +111,7 @@ if (credentials) {
 	outboxChanged.addListener(showUnreadCount, sessionSignal);
 	connectivityChanged.addListener(showConnectivity, sessionSignal);
 	showScreen();
+	showCodeReminder();
 	reportDeliveries();
 	followEvents();
 	notificationsLoaded.addListener(({unread_count}) => {

@@ -2,6 +2,7 @@
 
 const STORAGE_KEY = "zimra.credentials";
 const NOTICE_KEY = "zimra.sign-out-notice";
+const REMINDER_KEY = "zimra.code-reminder";
 const storedText = localStorage.getItem(STORAGE_KEY);
 const controller = new AbortController();
 
@@ -31,12 +32,27 @@ export function isOwnAccount(accountId) {
 	return accountId === credentials?.account_id;
 }
 
+/**
+ * Reminds an account to create a recovery code.
+ * @param {string} [accountId] Without it, the reminder ends.
+ */
+export function setCodeReminder(accountId = "") {
+	localStorage.setItem(REMINDER_KEY, accountId);
+	showCodeReminder();
+}
+
+export function showCodeReminder() {
+	const isDue = !sessionSignal.aborted && isOwnAccount(localStorage.getItem(REMINDER_KEY) ?? "");
+	document.getElementById("code-banner")?.toggleAttribute("hidden", !isDue);
+}
+
 function isObsolete() {
 	return localStorage.getItem(STORAGE_KEY) !== storedText;
 }
 
 function endSession() {
 	controller.abort();
+	showCodeReminder();
 	// A restore keeps the token, and the drafts.
 	if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
 	location.replace("/");

@@ -127,6 +127,8 @@ interface Conversation {
 	peer_delivered_sequence?: number;
 	peer_read_sequence?: number;
 	members?: Member[];
+	state: "active" | "request" | "hidden";
+	muted_until?: string;
 }
 
 interface Message {
@@ -153,6 +155,7 @@ interface Message {
 	title?: string;
 	reply_to_sequence?: number;
 	target_sequence?: number;
+	withheld?: true;
 	emoji?: string;
 	edit?: Edit;
 	reactions?: Reaction[];
@@ -225,6 +228,7 @@ interface BubbleState {
 	quote?: string;
 	receipt: "Sent" | "Delivered" | "Read" | false;
 	isEditable: boolean;
+	isDeletable: boolean;
 	hasPicker: boolean;
 }
 

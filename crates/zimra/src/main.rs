@@ -9,6 +9,7 @@ mod huge_pages;
 mod init;
 mod logging;
 mod maintenance;
+mod moderation;
 mod node;
 mod retirement;
 mod status;
@@ -53,8 +54,8 @@ enum Command {
     MarkRestored(maintenance::MarkRestoredArguments),
     /// Override a recovery that waits for a lost satellite
     Recover(maintenance::RecoverArguments),
-    /// Suspend or reinstate an account
-    Suspend(maintenance::SuspendArguments),
+    #[command(flatten)]
+    Moderation(moderation::Command),
     /// Inject a fault into an emulated cluster
     Fault(fault::Arguments),
 }
@@ -93,7 +94,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Admit(arguments) => run_async(arguments.run())?,
         Command::MarkRestored(arguments) => run_async(arguments.run())?,
         Command::Recover(arguments) => run_async(arguments.run())?,
-        Command::Suspend(arguments) => run_async(arguments.run())?,
+        Command::Moderation(command) => run_async(command.run())?,
         Command::Fault(arguments) => run_async(arguments.run())?,
     }
     Ok(ExitCode::SUCCESS)

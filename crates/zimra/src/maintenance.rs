@@ -1,12 +1,10 @@
-//! `zimra drain`, `replace`, `mark-restored`, `recover` and `suspend`.
+//! `zimra drain`, `replace`, `mark-restored` and `recover`.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use zimra_admin::GroupName;
-use zimra_protocol::AccountId;
-use zimra_protocol::admin::AccountSelector;
 
 use crate::arguments::{CellArguments, ClusterArguments};
 
@@ -147,33 +145,6 @@ impl RecoverArguments {
                 "It permits new cells once the lost satellites are retired or run again, on any disk."
             );
         }
-        Ok(())
-    }
-}
-
-#[derive(clap::Args)]
-#[command(group = ArgGroup::new("account").required(true).args(["handle", "account_id"]))]
-pub(crate) struct SuspendArguments {
-    /// The account's handle
-    handle: Option<String>,
-    /// The account's id
-    #[arg(long, value_name = "ID", allow_hyphen_values = true)]
-    account_id: Option<AccountId>,
-    /// Reinstate the account
-    #[arg(long)]
-    undo: bool,
-    #[command(flatten)]
-    cluster: ClusterArguments,
-}
-
-impl SuspendArguments {
-    pub(crate) async fn run(self) -> Result<()> {
-        let handle = self.handle.map(|handle| handle.trim().trim_start_matches('@').to_owned());
-        let account =
-            handle.map(AccountSelector::Handle).or(self.account_id.map(AccountSelector::Id));
-        let account = account.expect("the argument group is required");
-        self.cluster.create_admin_client()?.set_suspended(account, !self.undo).await?;
-        println!("The account is {}.", if self.undo { "reinstated" } else { "suspended" });
         Ok(())
     }
 }

@@ -14,12 +14,14 @@ from pathlib import Path
 
 from .annotations import probe_annotations
 from .checks import SAFETY_CHECKS, TIMING_CHECKS
+from .checks.blocks import check_withheld_content, remove_block_effects
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import Cluster
 from .faults import inject_faults
 from .files import probe_files
 from .history import History
 from .limits import probe_limits
+from .moderation import probe_moderation
 from .outage import OUTAGE_PROFILE, probe_outage
 from .push import probe_push
 from .recorder import Device
@@ -63,6 +65,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
     cluster.start_idle_terminals()
     workload.stop_event.clear()
     with ThreadPoolExecutor(16) as executor:
+        moderation = executor.submit(probe_moderation, cluster, workload.stop_event)
         annotations = executor.submit(
             probe_annotations, cluster.terminal_ports, workload.stop_event
         )
@@ -81,6 +84,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
             )
     violations += annotations.result() + refusals.result() + visibility.result() + files.result()
     violations += push.result() if push else []
+    violations += moderation.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:
         raise RuntimeError("no read reached the archive; raise --duration")
@@ -110,11 +114,15 @@ def report_violations(name: str, violations: Iterable[str]) -> int:
 def check_history(history: History) -> int:
     """Prints the result of every check, and returns the exit code."""
     print_counts(history)
+    block_count = report_violations(
+        "safety check_withheld_content", check_withheld_content(history)
+    )
+    history = remove_block_effects(history)
     safety_count, timing_count = (
         sum(report_violations(f"{kind} {check.__name__}", check(history)) for check in checks)
         for kind, checks in (("safety", SAFETY_CHECKS), ("timing", TIMING_CHECKS))
     )
-    return 1 if safety_count else 3 if timing_count else 0
+    return 1 if safety_count or block_count else 3 if timing_count else 0
 
 
 def main() -> int:

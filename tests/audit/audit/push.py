@@ -34,6 +34,8 @@ def probe_push(ports: list[int], push_port: int, stop_event: threading.Event) ->
     for device, path in (sender, "sender"), (revoked, "revoked"):
         device.require_result("subscribe_to_push", endpoint=f"{origin}/{path}", keys=KEYS)
     reader.require_result("revoke_session", session_id=revoked.session_id)
+    # A request causes no push.
+    reader.require_result("update_settings", conversations_from="everyone")
     row = sender.require_result("create_conversation", member_ids=[reader.account_id])
     with ThreadingHTTPServer(("127.0.0.1", push_port), PushHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()

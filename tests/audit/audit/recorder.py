@@ -41,6 +41,8 @@ ROUTES = {
     "get_post": "GET /posts/{post_id}",
     "delete_post": "DELETE /posts/{post_id}",
     "list_replies": "GET /posts/{post_id}/replies",
+    "remove_reply": "DELETE /posts/{post_id}/replies/{reply_id}",
+    "create_report": "POST /reports",
     "list_posts": "GET /accounts/{account_id}/posts",
     "get_feed": "GET /feed",
     "create_conversation": "POST /conversations",

@@ -88,6 +88,11 @@ class RefusalRound:
 
         yield from self.compare_results(accepted_writes, are_refused=False)
         self.set_role("member")
+        # A block ends the follow, and hides the blocker's post while it lasts.
         self.set_blocked(is_blocked=True)
-        yield from self.compare_unchanged(accepted_writes, are_refused=False)
         self.set_blocked(is_blocked=False)
+        state = self.read_state()
+        self.set_blocked(is_blocked=True)
+        yield from self.compare_results(accepted_writes, are_refused=False)
+        self.set_blocked(is_blocked=False)
+        yield "state after repeated writes", self.read_state(), state

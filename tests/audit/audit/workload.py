@@ -104,6 +104,9 @@ class Workload:
             conversation = device.require_result("create_conversation", member_ids=member_ids)
             for member in user, *members:
                 member.conversation_ids.append(conversation["conversation_id"])
+                # That accepts the request, which a block would otherwise hide.
+                row = {"conversation_id": conversation["conversation_id"], "sequence": 0}
+                member.devices[0].require_result("mark_read", **row)
         user.own_group_id = conversation["conversation_id"]
         group = {"conversation_id": user.own_group_id}
         for operations, other, arguments in [

@@ -58,7 +58,17 @@ async fn measure_credentials(fixture: &Fixture, timer: &mut RouteTimer) -> Resul
     timer.measure_write(user, revoke_session).await?;
     let sign_in =
         async || Ok(SignIn { handle: HANDLE.to_owned(), password: create_password(), source: 0 });
-    timer.measure_write(user, sign_in).await
+    timer.measure_write(user, sign_in).await?;
+    let user = &client.create_session(client.sign_in(HANDLE, PASSWORD).await?.token);
+    timer
+        .measure_write(user, async || Ok(CreateRecoveryCode { password: create_password() }))
+        .await?;
+    let recover_account = async || {
+        let session = client.create_session(client.sign_in(HANDLE, PASSWORD).await?.token);
+        let code = session.create_recovery_code(PASSWORD).await?;
+        Ok(Recover { handle: HANDLE.to_owned(), code, password: create_password() })
+    };
+    timer.measure_write(user, recover_account).await
 }
 
 async fn measure_profiles_and_relations(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> {
@@ -70,6 +80,7 @@ async fn measure_profiles_and_relations(fixture: &Fixture, timer: &mut RouteTime
     }
     let lookup = GetAccounts { account_ids: vec![followed_id], handles: Vec::new() };
     timer.measure_read(user, lookup, 1).await?;
+    timer.measure_read(user, Export { cursor: None }, None).await?;
     let update_profile = async || {
         let [display_name, bio] = [NAME_BYTES; 2].map(generate_text).map(Some);
         Ok(UpdateProfile { display_name, bio })
@@ -109,6 +120,11 @@ async fn measure_posts(fixture: &Fixture, timer: &mut RouteTimer) -> Result<()> 
     let delete_post = async || {
         Ok(DeletePost { post_id: user.create_post(create_text(), None, None).await?.value.post_id })
     };
+    let remove_reply = async || {
+        let reply_id = user.create_post(create_text(), Some(post_id), None).await?.value.post_id;
+        Ok(RemoveReply { post_id, reply_id })
+    };
+    timer.measure_write(user, remove_reply).await?;
     timer.measure_write(user, delete_post).await?;
     timer.measure_read(user, GetPosts { post_ids: vec![post_id] }, 1).await?;
     timer.measure_write(user, async || Ok(Repost { post_id, text: create_text() })).await?;
@@ -178,7 +194,9 @@ async fn measure_messages(fixture: &Fixture, timer: &mut RouteTimer) -> Result<(
     };
     timer.measure_write(user, set_positions).await?;
     timer
-        .measure_write(user, async || Ok(UpdateSettings { share_read_position: Some(true) }))
+        .measure_write(user, async || {
+            Ok(UpdateSettings { share_read_position: Some(true), conversations_from: None })
+        })
         .await?;
     timer.measure_write(user, async || Ok(SetPushSubscription { subscription: None })).await?;
     timer.measure_read(user, GetPushStatus, None).await?;
@@ -200,6 +218,10 @@ async fn measure_conversations(fixture: &Fixture, timer: &mut RouteTimer) -> Res
     }
     let (conversation_id, member_count) = (fixture.get_group_id(), fixture.size.member_count);
     timer.measure_read(user, GetConversation { conversation_id }, member_count).await?;
+    for is_hidden in [Some(true), Some(false)] {
+        let update_row = UpdateRow { conversation_id, is_hidden, muted_until: None };
+        timer.measure_write(user, async || Ok(update_row.clone())).await?;
+    }
     let set_title = async || Ok(SetTitle { conversation_id, title: generate_text(NAME_BYTES) });
     timer.measure_write(user, set_title).await?;
     let account_id = fixture.get_account_id(2);

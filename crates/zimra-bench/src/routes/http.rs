@@ -120,8 +120,24 @@ impl From<&AccountRequest> for HttpRequest {
                 .with_body(json!({"handle": handle, "password": password})),
             SignIn { handle, password, .. } => Self::new("POST", "/sessions", &[])
                 .with_body(json!({"handle": handle, "password": password})),
+            CreateRecoveryCode { password } => {
+                Self::new("POST", "/accounts/me/recovery-codes", &[])
+                    .with_body(json!({"password": password}))
+            }
+            Recover { handle, code, password } => Self::new("POST", "/recoveries", &[]).with_body(
+                json!({"handle": handle, "recovery_code": code.to_text(), "password": password}),
+            ),
+            Export { .. } => Self::new("GET", "/accounts/me/export", &[]),
+            Report { target, reason, comment } => {
+                let zimra_client::ReportTarget::Account(id) = target else {
+                    unreachable!("each case reports an account")
+                };
+                Self::new("POST", "/reports", &[]).with_body(
+                    json!({"account_id": id.to_string(), "reason": reason, "comment": comment}),
+                )
+            }
             GetSettings => Self::new("GET", "/accounts/me/settings", &[]),
-            UpdateSettings { share_read_position } => {
+            UpdateSettings { share_read_position, .. } => {
                 Self::new("PATCH", "/accounts/me/settings", &[])
                     .with_body(json!({"share_read_position": share_read_position}))
             }
@@ -159,6 +175,9 @@ impl From<&PostRequest> for HttpRequest {
             CreatePost { text, reply_to, .. } => Self::new("POST", "/posts", &[])
                 .with_body(json!({"text": text, "reply_to": reply_to.map(|id| id.to_string())})),
             GetPost { post_id } => Self::new("GET", "/posts/*", &[post_id]),
+            RemoveReply { post_id, reply_id } => {
+                Self::new("DELETE", "/posts/*/replies/*", &[post_id, reply_id])
+            }
             DeletePost { post_id } => Self::new("DELETE", "/posts/*", &[post_id]),
             ListReplies { post_id, page } => {
                 Self::new("GET", "/posts/*/replies?limit=*", &[post_id, &page.limit])
@@ -222,6 +241,17 @@ impl From<&ConversationRequest> for HttpRequest {
                 let request = Self::from_position("/conversations", *position, *limit);
                 let option = if *allow_unresolved { "&allow_unresolved=true" } else { "" };
                 Self { path: request.path + option, ..request }
+            }
+            ListConversationsInState { state, limit, .. } => {
+                let state = format!("{state:?}").to_lowercase();
+                Self::new("GET", "/conversations?limit=*&state=*", &[limit, &state])
+            }
+            UpdateRow { conversation_id: id, is_hidden: Some(true), .. } => {
+                Self::new("DELETE", "/conversations/*", &[id])
+            }
+            UpdateRow { conversation_id: id, .. } => {
+                Self::new("PUT", "/conversations/*/settings", &[id])
+                    .with_body(json!({"state": "active"}))
             }
             GetConversation { conversation_id: id } => Self::new("GET", "/conversations/*", &[id]),
             SetTitle { conversation_id: id, title } => {

@@ -46,13 +46,15 @@ impl PageLimits {
 
 /// Returns the session and `limit` of a request for a page. An invalid `limit` is left to be refused.
 fn find_limit(request: &mut Request) -> Option<(SessionId, &mut u32)> {
-    use ConversationRequest::{ListConversations, ListMessages};
+    use ConversationRequest::{ListConversations, ListConversationsInState, ListMessages};
     use PostRequest::{GetFeed, ListNotifications, ListPosts, ListReplies};
     let limit = match &mut request.operation {
         Operation::Post(GetFeed { limit, .. })
-        | Operation::Conversation(ListMessages { limit, .. } | ListConversations { limit, .. }) => {
-            limit
-        }
+        | Operation::Conversation(
+            ListMessages { limit, .. }
+            | ListConversations { limit, .. }
+            | ListConversationsInState { limit, .. },
+        ) => limit,
         Operation::Post(
             ListPosts { page, .. } | ListReplies { page, .. } | ListNotifications { page },
         ) => &mut page.limit,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, MonotonicTime, Priority, SatelliteId, WorkerAddress, codec};
 
@@ -38,7 +39,7 @@ pub(crate) struct Outgoing {
     /// The total of the messages for peers that were neither deferred nor of bulk priority.
     pub(crate) sent_bytes: u64,
     pub(crate) client_frames: Vec<(ConnectionId, ServerFrame)>,
-    pub(crate) admin_replies: Vec<(u64, Result<(), Error>)>,
+    pub(crate) admin_replies: Vec<(u64, Result<AdminResponse, Error>)>,
 }
 
 impl Outgoing {

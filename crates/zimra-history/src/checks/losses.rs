@@ -89,7 +89,12 @@ pub(super) fn find_lost_deliveries(
         for conversation in conversations.clone() {
             let last_sequence = match rows.iter().find(|row| row.conversation == conversation) {
                 Some(row) => row.last_sequence,
-                None if is_first_page && !has_more => 0,
+                None if is_first_page
+                    && !has_more
+                    && !relations.may_hide_request(history.account, conversation) =>
+                {
+                    0
+                }
                 None => continue,
             };
             let key = StreamKey::Conversation(conversation);

@@ -1,6 +1,7 @@
 //! The checks. [`Streams`], [`Relations`], [`Files`] and [`Leases`] index the writes of the whole history;
 //! the other modules each check one account's operations against them.
 
+mod blocks;
 mod delivery;
 mod feed_expectations;
 mod feeds;
@@ -128,6 +129,7 @@ fn check_operations(
     pages::check_pages(history, streams, relations, &mut findings.violations);
     pages::check_read_back(history, streams, relations, findings);
     monotonic_reads::check_monotonic_reads(history, streams, relations, &mut findings.violations);
+    blocks::check_withheld_entries(history, streams, relations, &mut findings.violations);
     delivery::check_delivery(history, streams, relations, findings);
     feeds::check_feed(history, streams, relations, findings);
 }

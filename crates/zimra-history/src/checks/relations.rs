@@ -139,6 +139,18 @@ impl Relations {
             .min()
     }
 
+    /// Returns whether a block by `account` may hide `conversation` from its list, if that is a request.
+    pub(super) fn may_hide_request(
+        &self,
+        account: AccountKey,
+        conversation: ConversationKey,
+    ) -> bool {
+        let initiator = conversation
+            .find_peer(account)
+            .unwrap_or(StreamKey::Conversation(conversation).get_owner());
+        self.get_timeline(account, Relation::Block, initiator).count_changes(true) > 0
+    }
+
     /// Returns whether `account` may read all of `stream`. An account that was added to a group or
     /// removed from it sees only parts, so nothing is required to be in its pages.
     pub(super) fn has_full_view(&self, account: AccountKey, stream: StreamKey) -> bool {

@@ -340,6 +340,10 @@ impl Stream {
     /// Records that `read` returned `entry`. Returns false, and changes nothing, if `entry` is new
     /// or contradicts the stream.
     pub(super) fn observe_known_entry(&self, entry: Entry, read: &Operation) -> bool {
+        if entry.content == Content::Withheld {
+            // `check_withheld_entries` checks its cause.
+            return true;
+        }
         if entry.content == Content::Deleted {
             let is_unnumbered = || {
                 self.get_imported(entry.sequence).is_none()

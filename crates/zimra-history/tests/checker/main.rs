@@ -1,6 +1,7 @@
 //! Small histories in which each check fires, and similar legal ones in which none does.
 
 mod annotations;
+mod blocks;
 mod builder;
 mod conversations;
 mod delivery;

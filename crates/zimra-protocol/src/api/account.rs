@@ -5,8 +5,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::content::declare_writes;
-use super::{Media, PushSubscription};
-use crate::{AccountId, SessionId, Timestamp, Token};
+use super::{ExportCursor, Media, PushSubscription};
+use crate::hash::AddedField;
+use crate::moderation::{ReportReason, Target};
+use crate::{AccountId, RecoveryCode, SessionId, Timestamp, Token};
 
 /// A request about an account.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,12 +44,20 @@ pub enum AccountRequest {
     /// Returns the caller's `Settings`.
     GetSettings,
     /// Changes the given settings. Returns all `Settings`.
-    UpdateSettings { share_read_position: Option<bool> },
+    UpdateSettings { share_read_position: Option<bool>, conversations_from: Option<ContactPolicy> },
+    /// Returns a `RecoveryCode`, which replaces the caller's last one and ends with its password.
+    CreateRecoveryCode { password: Password },
+    /// Sets the password, revokes all sessions and opens one. It needs no token, and returns `Recovery`.
+    Recover { handle: String, code: RecoveryCode, password: Password },
+    /// Reports an account, post or message to the operators, with a copy of its text. Returns `Done`.
+    Report { target: Target, reason: ReportReason, comment: String },
+    /// Returns an `Export` page of the caller's data.
+    Export { cursor: Option<ExportCursor> },
 }
 
 declare_writes! {
     AccountRequest {
-        reads: GetPushStatus, GetSettings, ListSessions, GetProfile, LookUpHandle, GetAccounts, SearchAccounts;
+        reads: Export, GetPushStatus, GetSettings, ListSessions, GetProfile, LookUpHandle, GetAccounts, SearchAccounts;
         SignUp { handle, password: _, latitude, longitude, source: _ } =>
             ([0_u8, 0], handle, latitude, longitude),
         SignIn { handle, password: _, source: _ } => ([0_u8, 1], handle),
@@ -56,7 +66,14 @@ declare_writes! {
         SetPushSubscription { subscription } => ("push", subscription),
         ChangePassword { current_password: _, password: _ } => "password",
         DeleteAccount { password: _ } => "deletion",
-        UpdateSettings { share_read_position } => ("settings", share_read_position),
+        UpdateSettings { share_read_position, conversations_from } => (
+            "settings",
+            share_read_position,
+            AddedField("conversations_from", *conversations_from),
+        ),
+        Report { target, reason, comment } => ("report", target, reason, comment),
+        CreateRecoveryCode { password: _ } => "recovery code",
+        Recover { handle, code: _, password: _ } => ("recovery", handle),
     }
 }
 
@@ -79,11 +96,34 @@ pub struct Credentials {
     pub token: Token,
 }
 
+/// The result of a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The account's only session.
+    pub credentials: Credentials,
+    /// The account's new code.
+    pub code: RecoveryCode,
+}
+
 /// What an account has chosen for all of its devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// Whether peers learn how far the account has read. They learn of deliveries regardless.
     pub share_read_position: bool,
+    /// Who may start a conversation with the account.
+    pub conversations_from: ContactPolicy,
+}
+
+/// Who may start a conversation with an account, or add it to a group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContactPolicy {
+    /// Any account.
+    Everyone,
+    /// Any account, but it is a request unless the account follows that one.
+    #[default]
+    Requests,
+    /// Only the accounts that it follows.
+    Following,
 }
 
 /// One signed-in device.

@@ -25,7 +25,8 @@ pub enum ConversationRequest {
     GetConversation { conversation_id: ConversationId },
     /// Changes a group's title. Returns the `Conversation`.
     SetTitle { conversation_id: ConversationId, title: String },
-    /// Replaces one of the caller's messages with a tombstone. Returns `Done`.
+    /// Replaces one of the caller's messages, or as a group's admin any, with a tombstone.
+    /// Returns `Done`.
     DeleteMessage { conversation_id: ConversationId, sequence: u64 },
     /// Raises the caller's read position. Returns `Done`.
     MarkRead { conversation_id: ConversationId, sequence: u64 },
@@ -40,11 +41,24 @@ pub enum ConversationRequest {
     /// Raises the caller's positions in several conversations, and shares them with the peers of direct
     /// ones. Returns `Done`.
     SetPositions { items: Vec<PositionUpdate> },
+    /// Like `ListConversations`, for the rows in `state`. A page by `since` has rows of every state.
+    ListConversationsInState {
+        state: ConversationState,
+        position: SyncPosition,
+        limit: u32,
+        allow_unresolved: bool,
+    },
+    /// Changes the given settings of the caller's row. A time in the past unmutes it. Returns `Done`.
+    UpdateRow {
+        conversation_id: ConversationId,
+        is_hidden: Option<bool>,
+        muted_until: Option<Timestamp>,
+    },
 }
 
 declare_writes! {
     ConversationRequest {
-        reads: ListMessages, ListConversations, GetConversation;
+        reads: ListMessages, ListConversations, ListConversationsInState, GetConversation;
         SendMessage { conversation_id, text, options } => (
             [2_u8, 0],
             conversation_id,
@@ -64,6 +78,8 @@ declare_writes! {
         SetReaction { conversation_id, sequence, emoji } =>
             ("reaction", conversation_id, sequence, emoji),
         SetPositions { items } => ("positions", items),
+        UpdateRow { conversation_id, is_hidden, muted_until } =>
+            ("row", conversation_id, is_hidden, muted_until),
     }
 }
 
@@ -151,6 +167,27 @@ pub enum ConversationKind {
     Unresolved,
 }
 
+/// Where a conversation is in one member's list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConversationState {
+    /// The member has started or accepted it, or follows the account that started it.
+    #[default]
+    Active,
+    /// Another account has started it, and the member has not sent to it, read it or accepted it.
+    Request,
+    /// The member has hidden it since its last record, or it is the request of a blocked account.
+    Hidden,
+}
+
+/// What one member has chosen for a conversation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowStatus {
+    /// The list that has the row.
+    pub state: ConversationState,
+    /// Until this time, which is in the future, the conversation causes no push.
+    pub muted_until: Option<Timestamp>,
+}
+
 /// A conversation as one member sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conversation {
@@ -168,6 +205,8 @@ pub struct Conversation {
     pub unread_count: u64,
     /// They are 0 in a group.
     pub peer_positions: PeerPositions,
+    /// Whether it is a request, hidden or muted.
+    pub status: RowStatus,
     /// The members. Lists omit them.
     pub members: Option<Vec<Member>>,
 }
@@ -202,6 +241,8 @@ pub struct MessageDetails {
     pub reactions: Vec<Reaction>,
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
+    /// Whether the record lacks its text, emoji, edit and files, because the reader blocks its sender.
+    pub is_withheld: bool,
 }
 
 /// The current text of an edited message.
@@ -227,6 +268,11 @@ pub struct Reaction {
 }
 
 impl Message {
+    /// Returns whether the reader's block of the sender has emptied the record.
+    pub fn is_withheld(&self) -> bool {
+        self.details.as_ref().is_some_and(|it| it.is_withheld)
+    }
+
     /// Updates the details with `annotation`, if that is an edit of this message or a reaction to it.
     /// Annotations must be applied in the order of their numbers.
     pub fn apply_annotation(&mut self, annotation: &Self) {
@@ -238,7 +284,7 @@ impl Message {
         }
         let details = self.details.get_or_insert_default();
         match content.clone() {
-            MessageContent::Edit { text, .. } => {
+            MessageContent::Edit { text, .. } if !annotation.is_withheld() => {
                 details.edit = Some(Edit { sequence, text, created_at })
             }
             MessageContent::Reaction { emoji, .. } => {
@@ -338,6 +384,8 @@ pub enum EventBody {
     Notification { sequence: u64 },
     /// The account has read its notifications up to `sequence`, on any of its devices.
     NotificationsRead { sequence: u64 },
+    /// The account has accepted, hidden, muted or unmuted a conversation, on any of its devices.
+    Settings { conversation_id: ConversationId },
 }
 
 impl EventBody {
@@ -348,6 +396,7 @@ impl EventBody {
             | Self::Read { conversation_id, .. }
             | Self::Conversation { conversation_id, .. }
             | Self::Gap { conversation_id, .. }
+            | Self::Settings { conversation_id }
             | Self::PeerPosition { conversation_id, .. } => Some(conversation_id),
             Self::CaughtUp | Self::Notification { .. } | Self::NotificationsRead { .. } => None,
         }

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
     FeedPage, FileBytes, LikeChange, Media, MediaRequest, Message, NotificationPage, Page, Post,
-    PostRequest, Profile, PushStatus, Receipt, SessionInfo, Settings, SyncPage, Upload,
+    PostRequest, Profile, PushStatus, Receipt, Recovery, SessionInfo, Settings, SyncPage, Upload,
 };
 use crate::codec::Encoded;
-use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, Token, WorkClass};
+use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, RecoveryCode, Token, WorkClass};
 
 /// A frame from a client. The client chooses each `id`, uniquely within the connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub enum ServerFrame {
 /// An operation with its credential and idempotency key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// The session's token. Only sign-up and sign-in have none.
+    /// The session's token. Only a sign-up, sign-in or recovery has none.
     pub token: Option<Token>,
     /// The key of a write. Clients generate one when the application gives none.
     pub idempotency_key: Option<IdempotencyKey>,
@@ -113,9 +113,10 @@ impl Operation {
     pub fn get_work_class(&self) -> WorkClass {
         match self {
             Self::Post(PostRequest::GetFeed { .. }) => WorkClass::CachedRead,
-            Self::Conversation(ConversationRequest::ListConversations { .. }) => {
-                WorkClass::SessionStart
-            }
+            Self::Conversation(
+                ConversationRequest::ListConversations { .. }
+                | ConversationRequest::ListConversationsInState { .. },
+            ) => WorkClass::SessionStart,
             _ if self.hashes_password() => WorkClass::Password,
             _ if self.is_write() => WorkClass::Write,
             _ => WorkClass::Fill,
@@ -129,11 +130,18 @@ impl Operation {
 
     /// Returns whether the operation computes a password hash, which may take seconds under load.
     pub fn hashes_password(&self) -> bool {
-        use AccountRequest::{ChangePassword, DeleteAccount, SignIn, SignUp};
+        use AccountRequest::{
+            ChangePassword, CreateRecoveryCode, DeleteAccount, Recover, SignIn, SignUp,
+        };
         matches!(
             self,
             Self::Account(
-                SignUp { .. } | SignIn { .. } | ChangePassword { .. } | DeleteAccount { .. }
+                SignUp { .. }
+                    | SignIn { .. }
+                    | ChangePassword { .. }
+                    | DeleteAccount { .. }
+                    | CreateRecoveryCode { .. }
+                    | Recover { .. }
             )
         )
     }
@@ -189,4 +197,7 @@ pub enum Response {
     Notifications(Box<NotificationPage>),
     Upload(Upload),
     MediaPart(Media, FileBytes),
+    RecoveryCode(RecoveryCode),
+    Recovery(Recovery),
+    Export(Box<super::ExportPage>),
 }

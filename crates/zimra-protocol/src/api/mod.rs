@@ -7,6 +7,7 @@ mod account;
 mod content;
 mod conversation;
 mod engagement;
+mod export;
 mod frame;
 mod media;
 mod post;
@@ -16,14 +17,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use account::{
-    AccountRequest, AccountSummary, Credentials, Password, Profile, SessionInfo, Settings,
+    AccountRequest, AccountSummary, ContactPolicy, Credentials, Password, Profile, Recovery,
+    SessionInfo, Settings,
 };
 pub use conversation::{
-    Conversation, ConversationKind, ConversationRequest, Edit, Event, EventBody, Member, Message,
-    MessageContent, MessageDetails, MessageRange, PeerPositions, PositionUpdate, Reaction, Role,
-    SendOptions,
+    Conversation, ConversationKind, ConversationRequest, ConversationState, Edit, Event, EventBody,
+    Member, Message, MessageContent, MessageDetails, MessageRange, PeerPositions, PositionUpdate,
+    Reaction, Role, RowStatus, SendOptions,
 };
 pub use engagement::{LikeChange, Notification, NotificationKind, NotificationPage, PostCounts};
+pub use export::{ExportCursor, ExportPage, ExportedAccount, ExportedPost};
 pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
 pub use media::{
     Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,

@@ -48,6 +48,8 @@ pub enum PostRequest {
     ListNotifications { page: PageQuery },
     /// Raises the read position of the caller's notifications. Returns `Done`.
     MarkNotificationsRead { sequence: u64 },
+    /// Removes a reply from the list of one of the caller's posts. Returns `Done`.
+    RemoveReply { post_id: PostId, reply_id: PostId },
 }
 
 declare_writes! {
@@ -65,6 +67,7 @@ declare_writes! {
         MarkNotificationsRead { sequence } => ("notifications", sequence),
         FollowWithBackfill { account_id, backfill_count } => ("follow", account_id, backfill_count),
         DeletePost { post_id } => ([1_u8, 3], post_id),
+        RemoveReply { post_id, reply_id } => ("reply removal", post_id, reply_id),
         SetFollowing { account_id, is_following } => ([1_u8, 6], account_id, is_following),
         SetBlocked { account_id, is_blocked } => ([1_u8, 8], account_id, is_blocked),
     }

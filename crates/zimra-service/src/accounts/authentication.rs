@@ -16,9 +16,11 @@ pub(crate) fn find_home_cell(
     request: &Request,
 ) -> Result<Option<CellId>, Error> {
     match request.operation {
-        Operation::Account(AccountRequest::SignUp { .. } | AccountRequest::SignIn { .. }) => {
-            Ok(None)
-        }
+        Operation::Account(
+            AccountRequest::SignUp { .. }
+            | AccountRequest::SignIn { .. }
+            | AccountRequest::Recover { .. },
+        ) => Ok(None),
         _ => Ok(Some(decrypt_session(service, require_token(request)?)?.account.cell)),
     }
 }

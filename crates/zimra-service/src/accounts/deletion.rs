@@ -12,6 +12,7 @@ use zimra_protocol::api::{Password, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime};
 use zimra_social::CellState;
 use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
+use zimra_social::moderation::CloseAccount;
 use zimra_social::streams::ResultKind;
 
 use super::decrypt_session;
@@ -61,11 +62,25 @@ impl<'a> WriteOperation<'a> for AccountDeletion<'a> {
         service
             .propose_write(&id, DeleteAccount { index: account.index, session_number, check })
             .await?;
-        if let Some(state) = service.host.peek_cell(account.cell) {
-            crate::media::start_expiry(service, &state);
-        }
-        commit_hidden_names(service, account).await.map(|()| Response::Done)
+        finish_deletion(service, account).await.map(|()| Response::Done)
     }
+}
+
+/// Deletes an account for an operator, on the holder of `cell`.
+pub(crate) async fn close_account(
+    service: &Service,
+    cell: CellId,
+    command: &CloseAccount,
+) -> Result<(), Error> {
+    service.propose_command(cell, command.clone()).await?;
+    finish_deletion(service, AccountKey { cell, index: command.0 }).await
+}
+
+async fn finish_deletion(service: &Service, account: AccountKey) -> Result<(), Error> {
+    if let Some(state) = service.host.peek_cell(account.cell) {
+        crate::media::start_expiry(service, &state);
+    }
+    commit_hidden_names(service, account).await
 }
 
 /// Returns the account of `request`, if the session of `request` has already deleted it.

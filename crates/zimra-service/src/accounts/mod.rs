@@ -7,6 +7,7 @@ mod lookups;
 mod passwords;
 mod profiles;
 mod rate_limiter;
+mod recovery_codes;
 mod sessions;
 mod settings;
 mod sign_up_limit;
@@ -19,8 +20,8 @@ use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{AccountRequest, AccountSummary, Profile, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey};
 use zimra_social::accounts::{
-    AccountLimit, CreateAccount, Effect, NormalizePassword, PasswordHash, SetSuspended, SourceHash,
-    WriteFingerprint,
+    AccountLimit, CreateAccount, Effect, IssueRecoveryCode, NormalizePassword, PasswordHash,
+    SetSuspended, SourceHash, WriteFingerprint,
 };
 use zimra_social::define_requests;
 
@@ -31,17 +32,22 @@ pub(crate) use authentication::{
 };
 use deletion::AccountDeletion;
 pub(crate) use deletion::{
-    check_erasure_backlog, erase_accounts, handle_lease_released, list_metrics,
+    check_erasure_backlog, close_account, erase_accounts, handle_lease_released, list_metrics,
 };
 pub(crate) use lookups::{list_visible_accounts, take_search_token};
 use passwords::PasswordChange;
 use profiles::ProfileUpdate;
 use rate_limiter::RateLimiter;
+pub(crate) use recovery_codes::issue_code;
+use recovery_codes::{CheckCode, CodeCreation, CommitRecovery};
+pub(crate) use sessions::list_sessions;
 use sessions::{CommitSignIn, SessionRevocation, SignInSource};
+pub(crate) use settings::build_settings;
 use sign_up_limit::{CountSignUp, SignUpBuckets};
 pub(crate) use unfinished_sign_ups::finish_sign_ups;
 
 use crate::account_versions::AccountVersion;
+use crate::block_filter::{BlockPair, FindBlocks};
 use crate::calls::define_cell_calls;
 use crate::writes::{FenceWrite, execute_write, fence_write};
 use crate::{Service, messaging, push};
@@ -89,6 +95,13 @@ define_cell_calls! {
             .map(|state| state.accounts.get(call.0).is_some_and(|it| it.is_deleted())),
         GetRelation -> (bool, bool) = profiles::get_relation(service, call),
         FenceWrite -> bool = Box::pin(fence_write(service, call)).await,
+        CheckCode -> () = recovery_codes::check_code(service, cell, call),
+        CommitRecovery -> u32 = Box::pin(recovery_codes::commit_recovery(service, cell, call)).await,
+        IssueRecoveryCode -> () = {
+            service.advance_clock(cell);
+            service.propose_command(cell, call.clone()).await
+        },
+        FindBlocks -> Vec<BlockPair> = crate::block_filter::find_blocks(service, call),
     }
 }
 
@@ -133,6 +146,27 @@ pub(crate) async fn handle_request(
                 lookups::search_accounts(service, admit_session()?.account, prefix, *limit);
             Box::pin(search).await.map(Response::Accounts)
         }
+        AccountRequest::Recover { handle, code, password } => {
+            recovery_codes::recover_account(service, key, handle, *code, password)
+                .await
+                .map(Response::Recovery)
+        }
+        AccountRequest::CreateRecoveryCode { password } => {
+            execute_write::<CodeCreation>(service, request, password).await
+        }
+        AccountRequest::Report { target, reason, comment } => {
+            execute_write::<crate::moderation::ReportWrite>(
+                service,
+                request,
+                (target, *reason, comment),
+            )
+            .await
+        }
+        &AccountRequest::Export { cursor } => {
+            crate::moderation::export_page(service, admit_session()?.account, cursor)
+                .await
+                .map(Response::Export)
+        }
         AccountRequest::ListSessions => {
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)
         }
@@ -149,11 +183,12 @@ pub(crate) async fn handle_request(
         AccountRequest::GetProfile { account_id } => {
             let caller = admit_session()?.account;
             let account = account_id.map_or(Ok(caller), |id| service.decrypt_account(id))?;
-            profiles::get_profile(service, caller, account).await.map(Response::Profile)
+            profiles::read_profile(service, caller, account).await
         }
         AccountRequest::GetSettings => settings::get_settings(service, admit_session()?.account),
-        &AccountRequest::UpdateSettings { share_read_position } => {
-            execute_write::<settings::SettingsUpdate>(service, request, share_read_position).await
+        &AccountRequest::UpdateSettings { share_read_position, conversations_from } => {
+            let input = (share_read_position, conversations_from);
+            execute_write::<settings::SettingsUpdate>(service, request, input).await
         }
         AccountRequest::GetPushStatus => push::get_status(service, admit_session()?),
         AccountRequest::SetPushSubscription { subscription } => {
@@ -163,7 +198,7 @@ pub(crate) async fn handle_request(
         AccountRequest::LookUpHandle { handle } => {
             let caller = admit_session()?.account;
             let account = profiles::look_up_handle(service, handle).await?;
-            profiles::get_profile(service, caller, account).await.map(Response::Profile)
+            profiles::read_profile(service, caller, account).await
         }
         AccountRequest::UpdateProfile { display_name, bio } => {
             let input = (display_name.as_deref(), bio.as_deref());
@@ -189,16 +224,22 @@ pub(crate) fn handle_effect(service: &Service, cell: CellId, effect: Effect) {
     messaging::wake_streams(service, AccountKey { cell, index });
 }
 
+pub(crate) async fn resolve_account(
+    service: &Service,
+    account: &AccountSelector,
+) -> Result<AccountKey, Error> {
+    match account {
+        AccountSelector::Id(account_id) => service.decrypt_account(*account_id),
+        AccountSelector::Handle(handle) => profiles::look_up_handle(service, handle).await,
+    }
+}
+
 pub(crate) async fn suspend_account(
     service: &Service,
-    account: AccountSelector,
+    AccountKey { cell, index }: AccountKey,
     is_suspended: bool,
     key: [u8; 16],
 ) -> Result<(), Error> {
-    let AccountKey { cell, index } = match account {
-        AccountSelector::Id(account_id) => service.decrypt_account(account_id)?,
-        AccountSelector::Handle(handle) => profiles::look_up_handle(service, &handle).await?,
-    };
     let key = IdempotencyKey::TimeOrdered(key);
     let write = WriteFingerprint::new(&key, &"suspension", &is_suspended);
     let now = service.host.get_time().wall;

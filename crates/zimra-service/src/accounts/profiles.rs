@@ -105,6 +105,17 @@ pub(super) async fn get_profile(
     Ok(Profile { following, blocked, ..profile })
 }
 
+/// Returns the profile of `account` as `reader` may see it.
+pub(super) async fn read_profile(
+    service: &Service,
+    reader: AccountKey,
+    account: AccountKey,
+) -> Result<Response, Error> {
+    service
+        .apply_blocks(reader, Response::Profile(get_profile(service, reader, account).await?))
+        .await
+}
+
 pub(super) struct ProfileUpdate<'a> {
     display_name: Option<&'a str>,
     bio: Option<&'a str>,

@@ -54,6 +54,13 @@ impl SignInSource<'_> {
     }
 }
 
+impl Service {
+    /// Returns a key for a request that opens a session, and has none.
+    pub(super) fn generate_key(&self) -> IdempotencyKey {
+        IdempotencyKey::Text(SessionId(self.generate_random_bytes()).to_string().into())
+    }
+}
+
 /// Creates an account. If the handle's owner has the same password, signs in to that account.
 pub(super) async fn sign_up(
     service: &Service,
@@ -180,9 +187,7 @@ async fn open_session(
     hash: PasswordHash,
 ) -> Result<Credentials, Error> {
     let cipher = &service.shared.cipher;
-    let generate_key =
-        || IdempotencyKey::Text(SessionId(service.generate_random_bytes()).to_string().into());
-    let key = source.key.cloned().unwrap_or_else(generate_key);
+    let key = source.key.cloned().unwrap_or_else(|| service.generate_key());
     let secret = hash_value(&(cipher.derive_secret(account), hash.output, &key));
     let check =
         PasswordCheck { attempt: u32::from_le_bytes(hash_value(&("attempt", secret))), ..check };
@@ -212,7 +217,7 @@ pub(super) async fn commit_sign_in(
     require_output(<OpenSession as TypedRequest<Command, _>>::extract_output(outcome))
 }
 
-pub(super) fn list_sessions(
+pub(crate) fn list_sessions(
     service: &Service,
     caller: SessionKey,
 ) -> Result<Vec<SessionInfo>, Error> {

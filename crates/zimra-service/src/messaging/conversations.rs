@@ -10,14 +10,15 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::accounts::AccountLimit;
 use zimra_social::messaging::{
-    Barrier, CreateGroup, MarkRead, OpenDirect, ReadState, Row, Summary, check_member_count,
-    is_live_message, locate_group,
+    Barrier, CreateGroup, MarkRead, NewConversation, OpenDirect, ReadState, Row, Summary,
+    build_status_finder, check_member_count, is_live_message, locate_group,
 };
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::streams::ResultKind;
 use zimra_social::{Command, TypedRequest};
 
 use super::Membership;
+use super::admission::admit_conversation;
 use super::intents::resolve_own_sends;
 use super::messages::build_messages;
 use super::page_context::Context;
@@ -84,6 +85,14 @@ impl<'a> WriteOperation<'a> for ConversationCreation {
                 let was_open = is_open()?;
                 if !was_open {
                     take_conversation_token(service, caller, is_open).await?;
+                    admit_conversation(
+                        service,
+                        &id,
+                        caller,
+                        &[peer],
+                        NewConversation::Direct(peer),
+                    )
+                    .await?;
                 }
                 let write = service.propose_write(&id, OpenDirect { index, peer, now });
                 if was_open {
@@ -104,6 +113,14 @@ impl<'a> WriteOperation<'a> for ConversationCreation {
                     let cells = members.iter().map(|member| member.cell);
                     check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
                     take_conversation_token(service, caller, || Ok(locate()?.1)).await?;
+                    admit_conversation(
+                        service,
+                        &id,
+                        caller,
+                        &members,
+                        NewConversation::Group(write),
+                    )
+                    .await?;
                 }
                 let command = CreateGroup { index, members, title, write, now };
                 let outcome = service.propose_write(&id, command).await?;
@@ -198,7 +215,8 @@ pub(super) async fn read_conversation(membership: Membership<'_>) -> Result<Resp
     // The order of account keys would reveal which members share a home cell.
     members.sort_by_cached_key(|it| (it.account.handle.clone(), it.account.account_id));
     let conversation = build_conversation(membership, page.into_summary(), peer, &read_state)?;
-    Ok(Response::Conversation(Box::new(Conversation { members: Some(members), ..conversation })))
+    let conversation = Box::new(Conversation { members: Some(members), ..conversation });
+    service.apply_blocks(caller, Response::Conversation(conversation)).await
 }
 
 pub(super) async fn get_read_state(
@@ -208,13 +226,16 @@ pub(super) async fn get_read_state(
     let GetReadState { reader, conversation } = *call;
     crate::clock::commit_current_rules(service, reader.cell).await?;
     recount_rows(service, reader, vec![conversation]).await?;
-    let messaging = &service.host.read_cell(reader.cell)?.messaging;
-    let inboxes = &messaging.inboxes;
+    let state = service.host.read_cell(reader.cell)?;
+    let inboxes = &state.messaging.inboxes;
     if inboxes.get_recount(reader, conversation).is_some() {
         return Err(create_recount_error());
     }
     let row = inboxes.get_row(reader, conversation);
-    Ok(row.map(|row| messaging.get_read_state(reader, row)).unwrap_or_default())
+    let find_status = build_status_finder(&state, reader.index, service.host.get_time().wall);
+    let read_state =
+        row.map(|it| state.messaging.get_read_state(reader, it).with_status(find_status(it)));
+    Ok(read_state.unwrap_or_default())
 }
 
 pub(super) fn build_conversation(
@@ -239,6 +260,7 @@ pub(super) fn build_conversation(
         read_sequence: read_state.read_sequence.min(last_sequence),
         unread_count: read_state.count_unread(last_counted),
         peer_positions: read_state.peer_positions,
+        status: read_state.status,
         members: None,
     })
 }

@@ -6,7 +6,8 @@ use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::Command;
 use zimra_social::messaging::{
-    Content, EraseMessage, EraseWithEdits, RequireMessage, decode_content, require_message,
+    Content, EraseMessage, EraseWithEdits, RequireAdmin, RequireMessage, decode_content,
+    require_admin, require_message,
 };
 use zimra_social::streams::{ResultKind, StreamKey};
 
@@ -18,7 +19,7 @@ use crate::media::delete_attachments;
 use crate::outbox::admit_deletion;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
-/// Asks a conversation's home cell to delete a message of `caller`.
+/// Asks a conversation's home cell to delete a message for `caller`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteMessage {
     conversation: ConversationKey,
@@ -87,7 +88,19 @@ pub(super) async fn erase_message(
     // The sender and kind of a record never change.
     let refuse_deletion = |detail| Err(Error::new(ErrorCode::Forbidden, detail).into_final());
     if record.sender != caller {
-        return refuse_deletion("only its sender can delete a message");
+        if conversation.find_peer(caller).is_some() {
+            return refuse_deletion("only its sender can delete a message");
+        }
+        let requirement = RequireAdmin(conversation, caller);
+        if require_admin(&*service.host.read_cell(cell)?, &requirement).is_err()
+            && let Err(refusal) = service.propose_write(id, requirement).await
+        {
+            // An earlier copy may have succeeded while the caller was an admin.
+            if refusal.code != ErrorCode::Forbidden || !service.has_success(id).await? {
+                return Err(refusal);
+            }
+            return ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, caller);
+        }
     }
     let (content, parts) = decode_content(&record)?;
     match content {

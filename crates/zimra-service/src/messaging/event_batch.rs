@@ -468,7 +468,16 @@ fn build_body(
 ) -> Result<Option<EventBody>, Error> {
     let Change { conversation, kind, sequence, .. } = change;
     if let Lookup::Ready(Some(record)) = lookup {
-        return Ok(Some(EventBody::Message(build_message(membership, sequence, record)?)));
+        let Membership { service, caller, .. } = membership;
+        let mut message = build_message(membership, sequence, record)?;
+        if let ConversationKey::Group { .. } = conversation {
+            service.apply_blocks_to_event(
+                &*service.host.read_cell(caller.cell)?,
+                caller,
+                &mut message,
+            );
+        }
+        return Ok(Some(EventBody::Message(message)));
     }
     let conversation_id = membership.service.shared.cipher.encrypt_conversation(conversation);
     if let Lookup::OmittedBefore(before) = *lookup {
@@ -488,6 +497,7 @@ fn build_body(
         },
         ChangeKind::Notification => Some(EventBody::Notification { sequence }),
         ChangeKind::NotificationsRead => Some(EventBody::NotificationsRead { sequence }),
+        ChangeKind::Settings => Some(EventBody::Settings { conversation_id }),
         ChangeKind::Message | ChangeKind::RowChanged => None,
     })
 }

@@ -2,14 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Response, Role};
-use zimra_protocol::{AccountId, ConversationId, Error, ErrorCode};
-use zimra_social::messaging::{ChangeGroup, GroupChange, list_unchecked_recipients};
+use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_social::messaging::{ChangeGroup, GroupChange};
 
+use super::admission::{Admission, read_admissions};
 use super::conversations::read_conversation;
 use super::intents::resolve_own_sends;
 use super::messages::AreAllBlocked;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
+use crate::block_filter::FindBlocks;
 use crate::names::normalize_name;
 use crate::outbox::check_change_capacity;
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -44,14 +46,20 @@ impl<'a> ChangeRequest<'a> {
     }
 
     async fn store_change(self, id: WriteId) -> Result<ReportedView, Error> {
-        let Self { membership: Membership { service, caller, conversation }, change } = self;
-        let is_blocked = match change {
-            GroupChange::AddMember(account, _) => {
-                let state = service.host.read_cell(caller.cell)?;
-                state.publishing.is_blocked_between(caller.index, account)
+        let Self { membership: Membership { service, caller, conversation }, mut change } = self;
+        let mut is_blocked = false;
+        if let GroupChange::AddMember(account, role) = change {
+            is_blocked = service
+                .host
+                .read_cell(caller.cell)?
+                .publishing
+                .is_blocked_between(caller.index, account);
+            match read_admissions(service, caller, &[account]).await?.pop() {
+                Some(Admission::Restricted) => is_blocked = true,
+                Some(Admission::Hidden) => change = GroupChange::AddHiddenMember(account, role),
+                Some(Admission::Admitted) | None => {}
             }
-            GroupChange::RemoveMember(_) | GroupChange::SetTitle(_) => false,
-        };
+        }
         let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);
         let command = ChangeGroup { conversation, actor: caller, change, is_blocked, write, now };
         service.call_cell(conversation.get_home_cell(), CommitChange { command, id }).await
@@ -132,7 +140,8 @@ pub(super) async fn commit_change(
             vec![account]
         }
         GroupChange::SetTitle(_) => {
-            list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, actor)
+            is_blocked = is_title_blocked(service, conversation, actor).await?;
+            Vec::new()
         }
         _ => Vec::new(),
     };
@@ -146,4 +155,25 @@ pub(super) async fn commit_change(
     service.propose_write(&call.id, command).await?;
     let state = service.host.read_cell(cell)?;
     ReportedView::from_state(&state, conversation, actor).map_err(Error::into_unknown_outcome)
+}
+
+/// Every member's list shows the title, so one member's block of `actor` refuses it, as does a block
+/// with each of the others.
+async fn is_title_blocked(
+    service: &Service,
+    group: ConversationKey,
+    actor: AccountKey,
+) -> Result<bool, Error> {
+    let members = service
+        .host
+        .read_cell(group.get_home_cell())?
+        .messaging
+        .conversations
+        .list_roles(group, actor);
+    let others = Vec::from_iter(members.into_iter().map(|it| it.0).filter(|&it| it != actor));
+    if others.is_empty() {
+        return Ok(false);
+    }
+    let pairs = service.call_cell(actor.cell, FindBlocks(actor, others)).await?;
+    Ok(pairs.iter().any(|it| it.is_blocked_by) || pairs.iter().all(|it| it.is_blocking))
 }

@@ -12,12 +12,13 @@
 use std::collections::BTreeSet;
 
 use zimra_protocol::api::{
-    AccountSummary, Conversation, ConversationKind, MessageRange, Response, SyncPage, SyncPosition,
+    AccountSummary, Conversation, ConversationKind, ConversationState, MessageRange, Response,
+    SyncPage, SyncPosition,
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::messaging::{
     DeferRecounts, IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview,
-    StorePreviews, Summary, find_summary,
+    StorePreviews, Summary, build_status_finder, find_summary, may_have_hidden_rows,
 };
 
 use super::Membership;
@@ -31,6 +32,9 @@ use super::stream_position::StreamPosition;
 use crate::Service;
 use crate::page_position::PagePosition;
 use crate::validation::{check_limit, decrypt_cursor};
+
+/// The start of a page, and the state of its rows. The default is every state but `Hidden`.
+type Selection = (SyncPosition, Option<ConversationState>);
 
 /// A row, as it was at the position of its page.
 struct ListedRow {
@@ -48,7 +52,7 @@ struct ListedRow {
 pub(super) async fn list_conversations(
     service: &Service,
     caller: AccountKey,
-    mut position: SyncPosition,
+    (mut position, row_state): Selection,
     limit: u32,
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
@@ -65,19 +69,20 @@ pub(super) async fn list_conversations(
         resolve_own_sends(service, caller, None).await?;
         Vec::new()
     };
-    read_list(service, caller, position, limit, &intents, allow_unresolved).await
+    let page = read_list(service, caller, (position, row_state), limit, &intents, allow_unresolved);
+    service.apply_blocks(caller, page.await?).await
 }
 
 async fn read_list(
     service: &Service,
     caller: AccountKey,
-    position: SyncPosition,
+    selection @ (position, _): Selection,
     limit: usize,
     intents: &[IntentId],
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     crate::clock::commit_current_rules(service, caller.cell).await?;
-    let mut page = select_rows(service, caller, position, limit, intents)?;
+    let mut page = select_rows(service, caller, selection, limit, intents)?;
     let mut outdated_rows = Vec::from_iter(
         service.host.read_cell(caller.cell)?.messaging.inboxes.list_recounts(caller),
     );
@@ -88,7 +93,7 @@ async fn read_list(
     }
     if !outdated_rows.is_empty() {
         Box::pin(recount_rows(service, caller, outdated_rows)).await?;
-        page = select_rows(service, caller, position, limit, intents)?;
+        page = select_rows(service, caller, selection, limit, intents)?;
         let rows = page.items.iter().filter(|row| row.needs_recount);
         let conversations = Vec::from_iter(rows.map(|row| row.conversation));
         if !conversations.is_empty() {
@@ -200,6 +205,7 @@ fn convert_row(
         read_sequence,
         unread_count: read_state.count_unread(last_sequence),
         peer_positions: read_state.peer_positions,
+        status: read_state.status,
         members: None,
     }
 }
@@ -207,7 +213,7 @@ fn convert_row(
 fn select_rows(
     service: &Service,
     caller: AccountKey,
-    position: SyncPosition,
+    (position, row_state): Selection,
     limit: usize,
     intents: &[IntentId],
 ) -> Result<SyncPage<ListedRow>, Error> {
@@ -234,7 +240,18 @@ fn select_rows(
             (RowRange::ChangedAfter(position), last_position)
         }
     };
-    let (items, has_more) = inboxes.select_rows(caller, range, limit, &unresolved);
+    let find_status = build_status_finder(&state, caller.index, service.host.get_time().wall);
+    // A page by `since` must also deliver a row that has left the list.
+    let selects_all = matches!(range, RowRange::ChangedAfter(_))
+        || (row_state.is_none() && !may_have_hidden_rows(&state, caller.index));
+    let is_selected = |row: &Row| {
+        selects_all
+            || match row_state {
+                Some(expected) => find_status(row).state == expected,
+                None => find_status(row).state != ConversationState::Hidden,
+            }
+    };
+    let (items, has_more) = inboxes.select_rows(caller, range, limit, &unresolved, is_selected);
     let rows = items.iter().map(|(_, row)| row).filter(|_| has_more);
     let (boundary, since) = match range {
         RowRange::ActiveBefore(_) => (rows.map(|row| row.activity_position - 1).min(), None),
@@ -250,7 +267,7 @@ fn select_rows(
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
         row,
-        read_state: state.messaging.get_read_state(caller, &row),
+        read_state: state.messaging.get_read_state(caller, &row).with_status(find_status(&row)),
         has_unresolved_send: unresolved.contains(&conversation),
         needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(&state, caller, &row),

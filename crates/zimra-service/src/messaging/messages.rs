@@ -205,11 +205,22 @@ pub(super) async fn list_messages(
     range: MessageRange,
     limit: u32,
 ) -> Result<Response, Error> {
+    let (items, has_more) = read_unfiltered(membership, range, limit).await?;
+    let response = Response::Messages { items, has_more };
+    membership.service.apply_blocks(membership.caller, response).await
+}
+
+/// Returns a page without regard to blocks, and whether more records follow.
+pub(super) async fn read_unfiltered(
+    membership: Membership<'_>,
+    range: MessageRange,
+    limit: u32,
+) -> Result<(Vec<Message>, bool), Error> {
     let query = PageQuery::new(membership.conversation, range, check_limit(limit)?);
     let page = read_page(membership, PageQuery { context: Context::Annotations, ..query }).await?;
     let mut items = build_messages(membership, page.records.iter().chain(&page.context))?;
     items.truncate(page.records.len());
-    Ok(Response::Messages { items, has_more: page.has_more })
+    Ok((items, page.has_more))
 }
 
 /// Returns the ascending `records` as the caller sees them, each with the edits and reactions among them.

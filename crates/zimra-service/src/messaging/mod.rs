@@ -5,6 +5,7 @@
 //! commits it ([`commit_view`]), or for a send an [intent](intents). So a user reads their own
 //! writes and never reads backward, on any device and across any handoff, without a consistency token.
 
+mod admission;
 mod annotations;
 mod backlog_cache;
 mod backlog_limit;
@@ -19,6 +20,7 @@ mod intents;
 mod lists;
 mod message_parts;
 mod messages;
+mod moderation;
 mod notices;
 mod page_context;
 mod pages;
@@ -27,6 +29,7 @@ mod promotions;
 mod read_positions;
 mod record_cache;
 mod recounts;
+mod row_settings;
 mod sender_erasure;
 mod stream_credit;
 mod stream_passes;
@@ -51,6 +54,9 @@ use zimra_social::publishing::CloseDirect;
 pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
+pub(crate) use moderation::{
+    TakeDownMessage, describe_conversation, read_messages, take_down_message,
+};
 pub(crate) use notices::{
     accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
@@ -62,6 +68,7 @@ use crate::Service;
 use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::{Caller, execute_write};
+use admission::{Admission, GetAdmissions};
 pub(crate) use annotations::erase_edited_messages;
 use annotations::{
     Annotation, AnnotationWrite, StoreAnnotation, StoredAnnotation, repeat_while_outdated,
@@ -121,6 +128,7 @@ define_cell_calls! {
                 .await
                 .map(Box::new),
         MarkRead -> () = service.propose_command(cell, call.clone()).await,
+        GetAdmissions -> Vec<Admission> = admission::get_admissions(service, cell, call),
     }
 }
 
@@ -150,8 +158,28 @@ pub(crate) async fn handle_request(
         }
         ConversationRequest::ListConversations { position, limit, allow_unresolved } => {
             let reader = admit_reader()?;
-            Box::pin(lists::list_conversations(service, reader, position, limit, allow_unresolved))
+            Box::pin(lists::list_conversations(
+                service,
+                reader,
+                (position, None),
+                limit,
+                allow_unresolved,
+            ))
+            .await
+        }
+        ConversationRequest::ListConversationsInState {
+            state,
+            position,
+            limit,
+            allow_unresolved,
+        } => {
+            let (reader, selection) = (admit_reader()?, (position, Some(state)));
+            Box::pin(lists::list_conversations(service, reader, selection, limit, allow_unresolved))
                 .await
+        }
+        ConversationRequest::UpdateRow { conversation_id, is_hidden, muted_until } => {
+            let input = (conversation_id, is_hidden, muted_until);
+            Box::pin(execute_write::<row_settings::RowUpdate>(service, request, input)).await
         }
         ConversationRequest::EditMessage { conversation_id, sequence, ref text } => {
             let input = (conversation_id, sequence, Annotation::Edit(text));

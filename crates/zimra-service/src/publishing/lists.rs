@@ -57,7 +57,7 @@ pub(super) async fn list_posts(
     let PostPage { items, next_sequence, head } =
         service.call_cell(author.cell, ReadPostPage { author, last_sequence, limit }).await?;
     commit_heads(service, reader, [(author, &head)]).await?;
-    if head.is_hidden() {
+    if head.is_hidden() || service.has_block(reader, author).await? {
         return Err(create_not_found_error());
     }
     record_shown_counts(service, reader, &items);

@@ -25,6 +25,7 @@ mod readers;
 mod recent_posts;
 mod relations;
 mod replies;
+mod reply_removal;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -56,10 +57,13 @@ pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
 pub(crate) use pending_follows::is_follow_pending;
 use posts::{PostCreation, PostDeletion, Repost, StorePost};
+pub(crate) use posts::{TakeDownPost, take_down_post};
 use readers::ActiveReaders;
 use recent_posts::Confirmations;
 use relations::{BlockChange, FollowChange, PrepareFollow, ReadHead};
+pub(crate) use relations::{list_blocks, list_following};
 use replies::{ReadReplyLinks, ReplyLinks};
+use reply_removal::ReadPostTime;
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
@@ -137,6 +141,10 @@ pub(crate) async fn handle_request(
         PostRequest::DeletePost { post_id } => {
             execute_write::<PostDeletion>(service, request, post_id).await
         }
+        PostRequest::RemoveReply { post_id, reply_id } => {
+            execute_write::<reply_removal::ReplyRemoval>(service, request, (post_id, reply_id))
+                .await
+        }
         PostRequest::ListReplies { post_id, page } => {
             let (reader, parent) = (admit_reader()?, decrypt_post(post_id)?);
             replies::list_replies(service, reader, parent, page).await.map(Response::Posts)
@@ -183,7 +191,9 @@ pub(crate) async fn handle_request(
             execute_write::<NotificationRead>(service, request, sequence).await
         }
         PostRequest::ListBlocks { page } => {
-            relations::list_blocks(service, admit_reader()?, page).await.map(Response::Accounts)
+            let reader = admit_reader()?;
+            let page = relations::list_blocks(service, reader, page).await?;
+            service.apply_blocks(reader, Response::Accounts(page)).await
         }
     }
 }
@@ -201,6 +211,8 @@ define_cell_calls! {
         PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>) =
             relations::prepare_follow(service, call),
         FetchParent -> FetchedParent = fetch::read_local_parent(service, call.0).await,
+        ReadPostTime -> Option<zimra_protocol::Timestamp> =
+            reply_removal::read_post_time(service, call).await,
     }
 }
 

@@ -193,7 +193,9 @@ pub(super) async fn get_post(
     reader: AccountKey,
     post: PostKey,
 ) -> Result<Encoded<Post>, Error> {
-    find_post(service, reader, post).await?.ok_or_else(create_not_found_error)
+    let body = find_post(service, reader, post).await?;
+    let has_block = service.has_block(reader, post.author).await?;
+    body.filter(|_| !has_block).ok_or_else(create_not_found_error)
 }
 
 pub(super) struct PostDeletion(PostKey);
@@ -211,17 +213,33 @@ impl<'a> WriteOperation<'a> for PostDeletion {
     }
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
-        let (service, Self(post)) = (caller.service, self);
-        let record =
-            service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
-        let record = record.ok_or_else(create_not_found_error)?;
-        let content = PostContent::from_record(&record);
-        let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
-        delete_attachments(service, &attachments).await?;
-        let command = content.map_or(Command::NoOperation, |it| build_deletion(post, it));
-        match service.propose_write(&id, command).await {
-            Err(error) if !attachments.is_empty() => Err(error.into_unknown_outcome()),
+        let (command, has_files) = prepare_deletion(caller.service, self.0).await?;
+        match caller.service.propose_write(&id, command).await {
+            Err(error) if has_files => Err(error.into_unknown_outcome()),
             result => result.map(|_| Response::Done),
         }
     }
+}
+
+/// Deletes the files of `post`. Returns the command that deletes the post, and whether it had files.
+async fn prepare_deletion(service: &Service, post: PostKey) -> Result<(Command, bool), Error> {
+    let record = service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
+    let record = record.ok_or_else(create_not_found_error)?;
+    let content = PostContent::from_record(&record);
+    let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
+    delete_attachments(service, &attachments).await?;
+    let command = content.map_or(Command::NoOperation, |it| build_deletion(post, it));
+    Ok((command, !attachments.is_empty()))
+}
+
+/// Asks the cell of its author to delete a post, for an operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeDownPost(pub(crate) PostKey);
+
+pub(crate) async fn take_down_post(
+    service: &Service,
+    &TakeDownPost(post): &TakeDownPost,
+) -> Result<(), Error> {
+    let (command, _) = prepare_deletion(service, post).await?;
+    service.propose_with_query(post.author.cell, None, command).await.map(drop)
 }

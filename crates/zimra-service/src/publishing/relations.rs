@@ -157,7 +157,7 @@ impl<'a> WriteOperation<'a> for BlockChange {
 }
 
 /// Lists in slot order. An order by account key would reveal which accounts share a home cell.
-pub(super) async fn list_following(
+pub(crate) async fn list_following(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,
@@ -177,7 +177,7 @@ pub(super) async fn list_following(
 }
 
 /// Lists the latest block first.
-pub(super) async fn list_blocks(
+pub(crate) async fn list_blocks(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,

@@ -3,8 +3,6 @@
 //! Deleted replies and those of blocked accounts are skipped, and a page ends before a reply whose
 //! cell is unreachable. A page that is still short after `MAX_SCAN_ROUNDS` reads has a cursor too.
 
-use std::collections::BTreeSet;
-
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Page, PageQuery, Post};
@@ -17,6 +15,7 @@ use super::fetch::{commit_heads, fetch_posts, list_heads};
 use super::lists::{MAX_SCAN_ROUNDS, compute_round_length};
 use super::{notices, posts};
 use crate::Service;
+use crate::block_filter::{BlockPair, FindBlocks};
 use crate::reachability::PageRead;
 use crate::validation::{check_limit, decrypt_cursor};
 
@@ -55,7 +54,7 @@ pub struct ReadReplyLinks {
 /// The result of [`ReadReplyLinks`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplyLinks {
-    /// `None` for a link that the archive has lost.
+    /// `None` for a link that is removed, lost or of a blocked account.
     replies: Vec<Option<PostKey>>,
     total_count: u32,
     recovery_count: u8,
@@ -75,8 +74,25 @@ pub(super) async fn read_reply_links(
     let sequences = skipped_count + 1..=skipped_count + check_limit(count)? as u64;
     let total_count = service.restore_reply_list(parent).await? as u32;
     let records = service.read_records(StreamKey::Replies(parent), sequences).await?;
-    let replies = records.iter().map(|(_, record)| ReplyLink::decode_reply(record)).collect();
+    let replies = Vec::from_iter(records.iter().map(|(_, record)| ReplyLink::decode_reply(record)));
+    // Nobody sees the replies of an account that the post's author blocks.
+    let replies = omit_blocked(service, parent.author, replies, |it| it.is_blocking).await?;
     Ok(ReplyLinks { replies, total_count, recovery_count })
+}
+
+/// Replaces with `None` each of `replies` for whose author's blocks with `account` `is_omitted` holds.
+async fn omit_blocked(
+    service: &Service,
+    account: AccountKey,
+    mut replies: Vec<Option<PostKey>>,
+    is_omitted: fn(BlockPair) -> bool,
+) -> Result<Vec<Option<PostKey>>, Error> {
+    let authors = replies.iter().flatten().map(|reply| reply.author).collect();
+    let pairs = service.call_cell(account.cell, FindBlocks(account, authors)).await?;
+    for (reply, pair) in replies.iter_mut().filter(|it| it.is_some()).zip(pairs) {
+        reply.take_if(|_| is_omitted(pair));
+    }
+    Ok(replies)
 }
 
 /// Appends the pending links of `reader`, whose replies may already have been acknowledged.
@@ -121,10 +137,6 @@ async fn scan_replies(
     mut start: Option<Position>,
     limit: usize,
 ) -> Result<(Vec<Encoded<Post>>, Option<Position>), Error> {
-    let blocked: BTreeSet<_> = (service.host.read_cell(reader.cell)?.publishing.blocks)
-        .list_blocked(reader.index)
-        .map(|(_, account)| account)
-        .collect();
     let (mut items, mut links) = (Vec::new(), ReplyLinks::default());
     let mut skipped_count = start.map_or(0, |start| start.skipped_count);
     for round in 0..MAX_SCAN_ROUNDS {
@@ -133,10 +145,12 @@ async fn scan_replies(
             let count = compute_round_length(limit, round + 1);
             let call = ReadReplyLinks { reader, parent, start, count };
             links = service.call_cell(parent.author.cell, call).await?;
+            links.replies =
+                omit_blocked(service, reader, links.replies, BlockPair::has_block).await?;
         }
         let keys = links.replies.iter().take(compute_round_length(limit, round) as usize);
-        let keys = keys.map(|&key| key.filter(|key| !blocked.contains(&key.author)));
-        let bodies = fetch_replies(service, reader, items.len(), keys).await?;
+
+        let bodies = fetch_replies(service, reader, items.len(), keys.copied()).await?;
         links.replies.drain(..bodies.len());
         for body in bodies {
             if items.len() < limit {

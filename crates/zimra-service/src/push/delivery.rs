@@ -14,6 +14,7 @@ use zimra_protocol::api::{PushContent, PushSubscription, UnreadConversation};
 use zimra_protocol::limits::{MAX_PUSH_CONVERSATIONS, MAX_PUSH_SUBSCRIPTIONS, PUSH_INTERVAL};
 use zimra_protocol::{AccountKey, CellId, Error, PUSH_TIMEOUT, Priority, PushResult, SessionKey};
 use zimra_social::engagement::count_new_notifications;
+use zimra_social::messaging::should_notify;
 use zimra_social::push::{Effect, ExpireSubscription};
 
 use crate::{CallOptions, Service};
@@ -148,6 +149,8 @@ pub(super) fn build_push(service: &Service, cell: CellId, call: &BuildPush) -> R
     let (state, owner) = (service.host.read_cell(cell)?, AccountKey { cell, index: call.index });
     let inboxes = &state.messaging.inboxes;
     let active = inboxes.list_active_conversations(owner, call.position);
+    let now = service.host.get_time().wall;
+    let active = active.filter(|&key| should_notify(&state, owner, key, now));
     let mut rows = Vec::from_iter(active.filter_map(|key| {
         let row = inboxes.get_row(owner, key)?;
         let last_sequence = row.progress.last_sequence;

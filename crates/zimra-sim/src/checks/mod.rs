@@ -45,6 +45,8 @@ pub(crate) struct Checks {
     pub(crate) fault_ends: FxHashMap<SatelliteId, Timestamp>,
     /// The passwords whose change has been requested.
     pub(crate) replaced_passwords: Vec<Password>,
+    /// The tokens whose accounts have requested a recovery.
+    pub(crate) recovered_tokens: Vec<zimra_protocol::Token>,
     /// The satellites that took or were sent the lease of each cell, in order of time.
     holders: FxHashMap<CellId, Vec<(Timestamp, SatelliteId)>>,
     cipher: IdCipher,
@@ -66,6 +68,7 @@ impl Checks {
             holders: FxHashMap::default(),
             fault_ends: FxHashMap::default(),
             replaced_passwords: Vec::new(),
+            recovered_tokens: Vec::new(),
             cipher,
             invariants: Invariants::new(parameters.state_comparison_interval),
             handles: Handles::default(),

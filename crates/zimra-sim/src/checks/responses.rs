@@ -160,10 +160,21 @@ impl Checks {
             return Ok(());
         };
         // A repeat is authenticated like any request.
-        if let (Operation::Account(AccountRequest::SignIn { password, .. }), Some(Err(error))) =
-            (operation, &attempt.result)
+        if let (
+            Operation::Account(
+                AccountRequest::SignIn { password, .. } | AccountRequest::Recover { password, .. },
+            ),
+            Some(Err(error)),
+        ) = (operation, &attempt.result)
             && error.code == ErrorCode::InvalidCredentials
             && self.replaced_passwords.contains(password)
+        {
+            return Ok(());
+        }
+        // A recovery revokes the session that made the earlier requests.
+        if let Some(Err(error)) = &attempt.result
+            && error.code == ErrorCode::Unauthenticated
+            && attempt.request.token.is_some_and(|it| self.recovered_tokens.contains(&it))
         {
             return Ok(());
         }
@@ -172,6 +183,7 @@ impl Checks {
         let result = match &attempt.result {
             _ if is_sign_up || !operation.hashes_password() => return Ok(()),
             Some(Ok(Response::Credentials(credentials))) => Ok(Some(credentials.token)),
+            Some(Ok(Response::Recovery(recovery))) => Ok(Some(recovery.credentials.token)),
             Some(Ok(_)) => Ok(None),
             Some(Err(error)) if !error.code.is_retryable() => Err(error.code),
             _ => return Ok(()),
@@ -200,7 +212,11 @@ impl Checks {
                 | PostRequest::Repost { .. }
                 | PostRequest::SetLiked { .. }
                 | PostRequest::ListReplies { .. } => matches!(code, NotFound | Blocked),
-                PostRequest::SetFollowing { .. } | PostRequest::ListPosts { .. } => code == Blocked,
+                PostRequest::SetFollowing { .. } => code == Blocked,
+                // The history checks that a block is the cause.
+                PostRequest::ListPosts { account_id, .. } => {
+                    code == NotFound && account_id.is_some()
+                }
                 // `ExpiredCursors` checks the cause.
                 PostRequest::GetFeed { position, .. } => {
                     code == ErrorCode::CursorExpired && *position != SyncPosition::Newest
@@ -251,7 +267,11 @@ impl Checks {
                 let conversation = self.cipher.decrypt_conversation(*conversation_id);
                 code == NotFound && matches!(conversation, Some(ConversationKey::Group { .. }))
             }
-            CreateConversation { .. } | ListConversations { .. } | SetPositions { .. } => false,
+            CreateConversation { .. }
+            | ListConversations { .. }
+            | ListConversationsInState { .. }
+            | UpdateRow { .. }
+            | SetPositions { .. } => false,
         }
     }
 }

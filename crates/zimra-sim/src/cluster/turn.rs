@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zimra_core::{ConnectionId, Input, Job, Outputs};
 use zimra_protocol::JobPool;
+use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{Error, LogOperation, Priority, SatelliteId, Timestamp, WorkerAddress};
@@ -40,8 +41,8 @@ impl Outputs for TurnOutputs {
         self.client_frames.push((connection, frame));
     }
 
-    fn reply_to_admin(&mut self, id: u64, result: Result<(), Error>) {
-        self.admin_replies.push((id, result));
+    fn reply_to_admin(&mut self, id: u64, result: Result<AdminResponse, Error>) {
+        self.admin_replies.push((id, result.map(drop)));
     }
 
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {

@@ -7,8 +7,8 @@ use std::fmt::Debug;
 use futures::future::{join_all, try_join_all};
 use zimra_history::{Call, Reply};
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, Message, MessageRange, Operation, PageQuery, Post,
-    PostRequest, Profile, Response, SyncPosition,
+    AccountRequest, ConversationRequest, ConversationState, Message, MessageRange, Operation,
+    PageQuery, Post, PostRequest, Profile, Response, SyncPosition,
 };
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountId, ConversationId};
@@ -94,7 +94,15 @@ impl Session {
         let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
         let request =
             ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
-        let rows = read_value!(self, request, Response::Conversations(page) => page.items);
+        let mut rows = read_value!(self, request, Response::Conversations(page) => page.items);
+        let state = ConversationState::Hidden;
+        let request = ConversationRequest::ListConversationsInState {
+            state,
+            position,
+            limit,
+            allow_unresolved: false,
+        };
+        rows.extend(read_value!(self, request, Response::Conversations(page) => page.items));
         if self.device.simulation.parameters.has_push {
             let request = zimra_protocol::api::AccountRequest::GetPushStatus;
             self.check_pushes(read_value!(self, request, Response::Push(status) => status), &rows)?;

@@ -26,7 +26,10 @@ impl Session {
     pub(super) async fn choose_settings(&self) -> Result<(), String> {
         let simulation = &self.device.simulation;
         if simulation.parameters.has_rich_actions && simulation.random.draw_bool(0.3) {
-            let request = AccountRequest::UpdateSettings { share_read_position: Some(false) };
+            let request = AccountRequest::UpdateSettings {
+                share_read_position: Some(false),
+                conversations_from: None,
+            };
             self.device.execute_operation(request).await.map_err(|error| error.to_string())?;
             simulation
                 .workload

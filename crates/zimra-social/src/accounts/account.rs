@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use zimra_protocol::hash::hash_bytes;
 use zimra_protocol::limits::MAX_SESSIONS;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
@@ -79,8 +79,8 @@ pub struct Account {
 
 impl Account {
     /// Returns what remains of an account that `session` has deleted. The session can only repeat that.
-    pub(super) fn from_deletion(session: Session) -> Self {
-        Self { is_suspended: true, sessions: smallvec![session], ..Self::default() }
+    pub(super) fn from_deletion(session: Option<Session>) -> Self {
+        Self { is_suspended: true, sessions: session.into_iter().collect(), ..Self::default() }
     }
 
     /// Returns whether the account is deleted. It is then suspended for good.
@@ -114,6 +114,11 @@ impl Account {
             .is_some_and(|session| hash_bytes(&session.token_hash) == *token_hash)
     }
 
+    /// Returns the number of the open session that has `token_hash`.
+    pub fn find_session_number(&self, token_hash: &TokenHash) -> Option<u32> {
+        self.sessions.iter().find(|it| it.token_hash == *token_hash).map(|it| it.number)
+    }
+
     /// Returns an open session.
     pub fn get_session(&self, number: u32) -> Option<&Session> {
         self.sessions.iter().find(|session| session.number == number)
@@ -134,9 +139,8 @@ impl Account {
     /// Returns the number of the session with `token_hash`, after opening it if necessary. At the
     /// limit, a new session replaces the oldest.
     pub(super) fn open_session(&mut self, token_hash: TokenHash, created_at: Timestamp) -> u32 {
-        if let Some(session) = self.sessions.iter().find(|session| session.token_hash == token_hash)
-        {
-            return session.number;
+        if let Some(number) = self.find_session_number(&token_hash) {
+            return number;
         }
         if self.sessions.len() >= MAX_SESSIONS {
             self.sessions.remove(0);

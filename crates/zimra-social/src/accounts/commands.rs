@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::Timestamp;
 
 use super::{
-    BucketRate, DeleteAccount, EraseAccountData, FinishSignUp, PasswordHash, RecordErasure,
-    SaveBucket, SourceHash, TokenHash, WriteFingerprint,
+    BucketRate, CreateRecoveryCode, DeleteAccount, EraseAccountData, FinishSignUp,
+    IssueRecoveryCode, PasswordHash, RecordErasure, RecoverAccount, SaveBucket, SourceHash,
+    TokenHash, WriteFingerprint,
 };
 use crate::define_requests;
 use crate::streams::{Append, AppendOutcome};
@@ -145,5 +146,8 @@ define_requests! {
         SaveBucket -> (),
         RefuseWrite -> (),
         RefuseAppend -> AppendOutcome,
+        CreateRecoveryCode -> (),
+        IssueRecoveryCode -> (),
+        RecoverAccount -> (),
     }
 }

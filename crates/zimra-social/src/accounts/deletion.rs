@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
-use super::{Account, PasswordCheck, apply_verdict, is_password_correct};
+use super::{Account, PasswordCheck, confirm_password};
 use crate::{CellState, Effect, Effects, Rules, Table, messaging, publishing};
 
 const FIRST_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: 0 };
@@ -113,17 +113,21 @@ pub(super) fn delete_account(
             state.clock.get_rules() < Rules::V0_5 || account.get_session(session_number).is_some();
         return is_repeat.then_some(()).ok_or(ErrorCode::Unauthenticated.into());
     }
-    let account = state.accounts.require_account_mut(index)?;
-    account.check_not_suspended()?;
-    let is_correct = is_password_correct(account, check);
-    let session = account.sessions.iter_mut().find(|session| session.number == session_number);
-    let session = session.ok_or(ErrorCode::Unauthenticated)?;
-    let check = PasswordCheck { now: state.clock.resolve_time(check.now), ..check };
-    let failures = &mut session.failed_password_changes;
-    apply_verdict(failures, &mut account.last_failed_attempt, check, is_correct)
-        .map_err(|error| error.with_field("password"))?;
+    confirm_password(state, index, session_number, check)?;
+    close_account(state, index, Some(session_number), effects)
+}
 
-    *account = Account::from_deletion(session.clone());
+/// Deletes the account `index`, which keeps only the session `session_number`.
+pub(crate) fn close_account(
+    state: &mut CellState,
+    index: u32,
+    session_number: Option<u32>,
+    effects: &mut Effects,
+) -> Result<(), Error> {
+    let account = state.accounts.require_account_mut(index)?;
+    *account =
+        Account::from_deletion(session_number.and_then(|it| account.get_session(it)).cloned());
+    state.recovery_codes.remove(&index);
     state.sign_in_limits.remove_sources(index);
     publishing::set_author_hidden(state, index, true);
     messaging::publish_names(state, index);

@@ -9,6 +9,7 @@ mod commands;
 mod deletion;
 mod import;
 mod recent_writes;
+mod recovery_codes;
 mod saved_buckets;
 mod sign_in;
 mod sign_in_limits;
@@ -25,11 +26,16 @@ pub use commands::{
     PasswordCheck, RefuseAppend, RefuseWrite, RequireUnsuspended, RevokeSession, SetSuspended,
     UpdateProfile,
 };
-pub(crate) use deletion::restart_erasures;
 pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
+pub(crate) use deletion::{close_account, restart_erasures};
 pub(crate) use import::import_batch;
 pub(crate) use recent_writes::RecentWrites;
 pub use recent_writes::WriteFingerprint;
+
+pub use recovery_codes::{
+    CodeHash, CreateRecoveryCode, IssueRecoveryCode, RecoverAccount, RecoveryCodes,
+    create_code_error, is_code_known,
+};
 pub use saved_buckets::{AccountLimit, SaveBucket};
 pub(crate) use sign_in::open_session_once;
 pub use sign_in_limits::{SignInAttempt, SignInLimits, SourceHash};
@@ -238,6 +244,23 @@ fn apply_verdict(
     Err(ErrorCode::InvalidCredentials.into())
 }
 
+/// Commits the verdict on the password with which a session confirms a request.
+fn confirm_password(
+    state: &mut CellState,
+    index: u32,
+    session_number: u32,
+    check: PasswordCheck,
+) -> Result<(), Error> {
+    let account = state.accounts.require_account_mut(index)?;
+    account.check_not_suspended()?;
+    let is_correct = is_password_correct(account, check);
+    let session = account.sessions.iter_mut().find(|session| session.number == session_number);
+    let failures = &mut session.ok_or(ErrorCode::Unauthenticated)?.failed_password_changes;
+    let check = PasswordCheck { now: state.clock.resolve_time(check.now), ..check };
+    apply_verdict(failures, &mut account.last_failed_attempt, check, is_correct)
+        .map_err(|error| error.with_field("password"))
+}
+
 fn set_suspended(
     state: &mut CellState,
     command: &SetSuspended,
@@ -339,6 +362,15 @@ pub(crate) fn apply_command(
         }
         Command::RequireUnsuspended(RequireUnsuspended(index)) => {
             Outcome::RequireUnsuspended(accounts.require_account(index)?.check_not_suspended()?)
+        }
+        Command::CreateRecoveryCode(command) => {
+            Outcome::CreateRecoveryCode(recovery_codes::create_code(state, &command)?)
+        }
+        Command::IssueRecoveryCode(command) => {
+            Outcome::IssueRecoveryCode(recovery_codes::issue_code(state, &command)?)
+        }
+        Command::RecoverAccount(command) => {
+            Outcome::RecoverAccount(recovery_codes::recover_account(state, &command, effects)?)
         }
         Command::RefuseWrite(RefuseWrite) => return Err(ErrorCode::Suspended.into()),
         Command::RefuseAppend(RefuseAppend(append)) => {

@@ -47,6 +47,8 @@ pub enum ChangeKind {
     Notification,
     /// The read position of its notifications rose to the sequence number.
     NotificationsRead,
+    /// The account accepted, hid, muted or unmuted the conversation.
+    Settings,
 }
 
 /// One position of the log.

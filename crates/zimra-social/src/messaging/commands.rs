@@ -7,8 +7,9 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    AppendAnnotation, EraseWithEdits, IntentId, LatePreview, NamesUpdate, Preview, SendIntent,
-    SetPositions, SetReadSharing, StreamPass, StreamPassV1, View,
+    AppendAnnotation, EraseWithEdits, IntentId, LatePreview, NamesUpdate, Preview,
+    RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing,
+    StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -84,6 +85,8 @@ pub enum GroupChange {
     RemoveMember(AccountKey),
     /// Replaces the title.
     SetTitle(String),
+    /// [`Self::AddMember`] for a suspended or deleted account, which gains no membership or role.
+    AddHiddenMember(AccountKey, Option<Role>),
 }
 
 /// Changes a group, in its home cell.
@@ -96,7 +99,7 @@ pub struct ChangeGroup {
     /// The change.
     pub change: GroupChange,
     /// Whether the actor's home cell knows of a block between the actor and the account to add, or for
-    /// a title with every other member.
+    /// a title with every other member. That account's setting, or any member's block of a title's sender, sets it too.
     pub is_blocked: bool,
     /// Identifies a repeat.
     pub write: Option<WriteFingerprint>,
@@ -295,5 +298,9 @@ define_requests! {
         EraseWithEdits -> (),
         SetPositions -> (),
         SetReadSharing -> (),
+        UpdateRow -> (),
+        SetContactPolicy -> (),
+        RefuseConversation -> (),
+        RequireAdmin -> (),
     }
 }

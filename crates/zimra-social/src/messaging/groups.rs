@@ -168,6 +168,14 @@ fn plan_records(
         GroupChange::AddMember(account, role) => {
             Vec::from_iter(plan_addition(state, group, command, account, role)?)
         }
+        GroupChange::AddHiddenMember(account, role) => {
+            match plan_addition(state, group, command, account, role)? {
+                Some(
+                    Content::MemberAdded { .. } | Content::RoleChanged { role: Role::Admin, .. },
+                ) => return Err(crate::accounts::create_not_found_error().with_field("account_id")),
+                demotion => Vec::from_iter(demotion),
+            }
+        }
         GroupChange::RemoveMember(account) => plan_removal(state, group, account),
     })
 }

@@ -76,10 +76,7 @@ impl Inboxes {
     }
 
     /// Lists the conversations of `owner`, including the evicted ones.
-    pub(crate) fn list_conversations(
-        &self,
-        owner: AccountKey,
-    ) -> impl Iterator<Item = ConversationKey> {
+    pub fn list_conversations(&self, owner: AccountKey) -> impl Iterator<Item = ConversationKey> {
         let keys = self.get_inbox(owner).rows.iter().map(|row| row.key);
         keys.chain(self.evictions.list_keys(owner.index)).map(move |key| key.to_conversation(owner))
     }
@@ -175,7 +172,7 @@ impl Inboxes {
             .map(move |row| row.1.to_conversation(owner))
     }
 
-    /// Returns up to `limit` rows, most recently active first, and whether `range` has more.
+    /// Returns up to `limit` rows that `is_selected`, most recently active first, and whether `range` has more.
     /// Each of the `unresolved` conversations gets an empty row at the position after the last.
     pub fn select_rows(
         &self,
@@ -183,6 +180,7 @@ impl Inboxes {
         range: RowRange,
         limit: usize,
         unresolved: &[ConversationKey],
+        is_selected: impl Fn(&Row) -> bool,
     ) -> (Vec<(ConversationKey, Row)>, bool) {
         let measure_distance = |row: &Row| match range {
             RowRange::ActiveBefore(position) => position.saturating_sub(row.activity_position),
@@ -192,7 +190,10 @@ impl Inboxes {
         let keys = unresolved.iter().filter_map(|&conversation| RowKey::new(owner, conversation));
         let empty_rows = Vec::from_iter(keys.map(|key| Row::new(key, log.get_last_position() + 1)));
         let rows = rows.iter().filter(|row| empty_rows.iter().all(|empty| empty.key != row.key));
-        let rows = rows.chain(&empty_rows).map(|row| (measure_distance(row), row));
+        let rows = rows
+            .filter(|row| is_selected(row))
+            .chain(&empty_rows)
+            .map(|row| (measure_distance(row), row));
         let mut rows: Vec<_> = rows.filter(|(distance, _)| *distance > 0).collect();
         let has_more = rows.len() > limit;
         if has_more {
@@ -591,7 +592,10 @@ impl Inboxes {
         inbox.raise_read_sequence(row_index, sequence);
         let row_id = (owner.index, inbox.rows[row_index].key);
         self.exclusions.remove_read_ranges(row_id, sequence);
-        self.unused_rows.remove(&row_id);
+        if self.unused_rows.remove(&row_id).is_some() && !has_risen && rules >= Rules::V0_6 {
+            // The row is no longer a request.
+            inbox.mark_changed(row_index, inbox.log.get_last_position());
+        }
         inbox.limit_log(owner, rules, effects);
         has_risen
     }

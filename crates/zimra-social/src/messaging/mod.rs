@@ -28,7 +28,9 @@ mod pending;
 mod positions;
 mod previews;
 mod reconciliation;
+mod refusals;
 mod row;
+mod row_settings;
 mod sends;
 mod series;
 mod stream_passes;
@@ -90,7 +92,13 @@ pub use previews::{
     is_copy_current,
 };
 pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
+pub use refusals::{NewConversation, RefuseConversation, RequireAdmin, require_admin};
 pub use row::{Row, RowRange};
+pub(crate) use row_settings::handle_block_changed;
+pub use row_settings::{
+    RowSettings, SetContactPolicy, UpdateRow, build_status_finder, may_have_hidden_rows,
+    should_notify,
+};
 pub(crate) use sends::prefetch_sends;
 pub use sends::{list_unchecked_recipients, needs_deletion_check};
 pub use series::{Series, SeriesRetry, build_series_retry};
@@ -136,6 +144,8 @@ pub struct Messaging {
     pub positions: Positions,
     /// It has no entry for a conversation without edits and reactions.
     pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
+    /// Which rows are hidden or muted, and who may start a conversation.
+    pub row_settings: RowSettings,
 }
 
 impl Messaging {
@@ -335,6 +345,16 @@ pub(crate) fn apply_command(
         Command::SetReadSharing(command) => {
             positions::set_read_sharing(state, &command).map(Outcome::SetReadSharing)
         }
+        Command::UpdateRow(command) => {
+            row_settings::update_row(state, &command, effects).map(Outcome::UpdateRow)
+        }
+        Command::SetContactPolicy(command) => {
+            row_settings::set_contact_policy(state, &command).map(Outcome::SetContactPolicy)
+        }
+        Command::RefuseConversation(command) => {
+            refusals::refuse_conversation(state, &command).map(Outcome::RefuseConversation)
+        }
+        Command::RequireAdmin(command) => require_admin(state, &command).map(Outcome::RequireAdmin),
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {
             changes::archive_changes(state, command);

@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::PeerPositions;
+use zimra_protocol::api::{PeerPositions, RowStatus};
 
 use super::row::{Row, RowKey};
 use crate::{Rules, Table};
@@ -66,12 +66,19 @@ pub struct ReadState {
     pub read_sequence: u64,
     /// What the peer of a direct conversation has shared.
     pub peer_positions: PeerPositions,
+    /// Whether the row is a request, hidden or muted.
+    pub status: RowStatus,
     ranges: ExcludedRanges,
     /// The index and the bits of each block.
     blocks: Vec<(u64, u64)>,
 }
 
 impl ReadState {
+    /// Sets `status`.
+    pub fn with_status(self, status: RowStatus) -> Self {
+        Self { status, ..self }
+    }
+
     /// Counts the unread messages up to `last_sequence`.
     pub fn count_unread(&self, last_sequence: u64) -> u64 {
         let (start, end) = (self.read_sequence + 1, last_sequence + 1);
@@ -104,7 +111,7 @@ impl Exclusions {
     pub(super) fn get_read_state(&self, row: RowId, read_sequence: u64) -> ReadState {
         let ranges = self.ranges.get(&row).cloned().unwrap_or_default();
         let blocks = self.list_blocks(row, &(0..u64::MAX));
-        ReadState { read_sequence, peer_positions: PeerPositions::default(), ranges, blocks }
+        ReadState { read_sequence, ranges, blocks, ..ReadState::default() }
     }
 
     pub(super) fn contains_sequence(&self, row: RowId, sequence: u64) -> bool {

@@ -10,7 +10,7 @@ use super::follows::remove_follow;
 use super::{Topic, is_local_account, publish_topic};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Table};
+use crate::{CellState, Effects, Table, messaging};
 
 /// The version of the block that closes a direct conversation with a deleted account.
 const PERMANENT_VERSION: u64 = u64::MAX;
@@ -73,11 +73,18 @@ impl Blocks {
         self.outgoing.range(select_keys(index)).map(|(&(_, target), &version)| (version, target))
     }
 
+    /// Returns `false` only if the account `index` has no block in either direction.
+    pub fn has_any(&self, index: u32) -> bool {
+        self.outgoing.range(select_keys(index)).next().is_some()
+            || self.incoming.range(select_keys(index)).next().is_some()
+    }
+
     pub(super) fn is_blocking(&self, index: u32, other: AccountKey) -> bool {
         self.outgoing.contains_key(&(index, other))
     }
 
-    pub(super) fn is_blocked_by(&self, index: u32, other: AccountKey) -> bool {
+    /// Returns whether `other` blocks the local account `index`, or has closed their conversation.
+    pub fn is_blocked_by(&self, index: u32, other: AccountKey) -> bool {
         self.incoming.get(&(index, other)).is_some_and(|block| block.is_blocked)
     }
 
@@ -127,7 +134,11 @@ fn select_keys(index: u32) -> RangeInclusive<(u32, AccountKey)> {
     build_key(0)..=build_key(u32::MAX)
 }
 
-pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<(), Error> {
+pub(super) fn set_blocked(
+    state: &mut CellState,
+    command: SetBlocked,
+    effects: &mut Effects,
+) -> Result<(), Error> {
     let SetBlocked { blocker_index, target, is_blocked, fingerprint, now } = command;
     if state.accounts.is_repeated_write(blocker_index, fingerprint)? {
         return Ok(());
@@ -148,12 +159,13 @@ pub(super) fn set_blocked(state: &mut CellState, command: SetBlocked) -> Result<
             blocks.ended.insert((blocker_index, target), version);
         }
         publish_topic(state, Topic::Block { blocker_index, target }, 0);
+        messaging::handle_block_changed(state, blocker_index, target, true, effects);
     }
     state.accounts.record_write(blocker_index, fingerprint, now, state.clock);
     Ok(())
 }
 
-pub(super) fn record_block(state: &mut CellState, notice: BlockNotice) {
+pub(super) fn record_block(state: &mut CellState, notice: BlockNotice, effects: &mut Effects) {
     let BlockNotice { blocker, target, block, ended_block_version } = notice;
     if !is_local_account(state, target) {
         return;
@@ -163,7 +175,9 @@ pub(super) fn record_block(state: &mut CellState, notice: BlockNotice) {
         *stored = block;
     } else if block.version > stored.version || stored.version == UNCONFIRMED_VERSION {
         let has_missed_block = ended_block_version > stored.version;
-        *stored = block;
+        if std::mem::replace(stored, block).is_blocked != block.is_blocked {
+            messaging::handle_block_changed(state, target.index, blocker, false, effects);
+        }
         if block.is_blocked || has_missed_block {
             remove_follow(state, target.index, blocker);
         }

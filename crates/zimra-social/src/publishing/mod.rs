@@ -18,6 +18,7 @@ mod packed_rows;
 mod posts;
 mod reconciliation;
 mod recounts;
+mod reply_removal;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, Error};
@@ -47,6 +48,7 @@ pub(crate) use reconciliation::{
 };
 pub use recounts::{PostRecount, RecountPosts};
 pub(crate) use recounts::{recount_posts, start_post_recount};
+pub use reply_removal::RemoveReplyLink;
 
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;
@@ -147,6 +149,7 @@ define_requests! {
         CloseDirect -> (),
         DeleteCountedPost -> (),
         FollowWithBackfill -> (),
+        RemoveReplyLink -> (),
     }
 }
 
@@ -199,7 +202,7 @@ pub(crate) fn apply_command(
                 .map(Outcome::SetFollowingV1)?
         }
         Command::SetBlocked(command) => {
-            blocks::set_blocked(state, command).map(Outcome::SetBlocked)?
+            blocks::set_blocked(state, command, effects).map(Outcome::SetBlocked)?
         }
         Command::DeletePost(command) => {
             posts::delete_post(state, command);
@@ -210,6 +213,9 @@ pub(crate) fn apply_command(
                 crate::engagement::record_post_deletion(state, post.author, contribution, effects);
             }
             Outcome::DeleteCountedPost(())
+        }
+        Command::RemoveReplyLink(command) => {
+            Outcome::RemoveReplyLink(reply_removal::remove_link(state, &command)?)
         }
         Command::FinishReplyLink(FinishReplyLink(link)) => {
             state.publishing.pending_reply_links.remove(&link);

@@ -120,7 +120,7 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
         match notice {
             Notice::Head(author, head) => heads.push((author, head)),
             Notice::FollowerCount(count) => follows::record_follower_count(state, count),
-            Notice::Block(notice) => blocks::record_block(state, notice),
+            Notice::Block(notice) => blocks::record_block(state, notice, effects),
             Notice::Reply(link) => posts::record_reply_link(state, link, effects),
             Notice::Activity(source, batch) => {
                 engagement::apply_batch(state, source, batch, effects)

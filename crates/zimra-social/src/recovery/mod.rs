@@ -88,12 +88,15 @@ impl Gaps {
         }
         let recovery_count = u64::from(self.count_recoveries());
         match stream {
-            StreamKey::Conversation(_) => recovery_count * MESSAGES_PER_RECOVERY,
+            StreamKey::Conversation(_) | StreamKey::Reports(_) => {
+                recovery_count * MESSAGES_PER_RECOVERY
+            }
             StreamKey::Posts(_) | StreamKey::Media(..) => recovery_count << POST_NUMBER_BITS,
             // In the archive the newest record wins, and a reply list's cursor has the recovery count.
             StreamKey::Replies(_)
             | StreamKey::Changes(_)
             | StreamKey::Passes(_)
+            | StreamKey::Acts(_)
             | StreamKey::DeferredDeletions(_)
             | StreamKey::ReplyHeaders(_)
             | StreamKey::Contributions(_)

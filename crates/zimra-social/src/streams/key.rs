@@ -26,6 +26,8 @@ const DEFERRED_DELETIONS_VALUE: u64 = 30;
 const CONTRIBUTIONS_VALUE: u64 = 19;
 const COUNTS_VALUE: u64 = 20;
 const NOTIFICATIONS_VALUE: u64 = 21;
+const ACTS_VALUE: u64 = 23;
+const REPORTS_VALUE: u64 = 22;
 /// The first of one value for each [`MediaPurpose`].
 const FIRST_MEDIA_VALUE: u64 = 24;
 
@@ -56,6 +58,10 @@ pub enum StreamKey {
     Counts(AccountKey),
     /// An account's notifications.
     Notifications(AccountKey),
+    /// The log of operators' acts. It is stored under the cell's first account.
+    Acts(CellId),
+    /// The reports of a cell's accounts, stored likewise.
+    Reports(CellId),
 }
 
 impl StreamKey {
@@ -74,6 +80,7 @@ impl StreamKey {
             | Self::Media(account, _)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
+            Self::Acts(cell) | Self::Reports(cell) => cell,
         }
     }
 
@@ -97,6 +104,8 @@ impl StreamKey {
             Self::Media(owner, purpose) => {
                 (owner, ACCOUNT_KIND, FIRST_MEDIA_VALUE + purpose as u64)
             }
+            Self::Acts(cell) => (AccountKey { cell, index: 0 }, ACCOUNT_KIND, ACTS_VALUE),
+            Self::Reports(cell) => (AccountKey { cell, index: 0 }, ACCOUNT_KIND, REPORTS_VALUE),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),
             Self::Conversation(ConversationKey::Group { creator, number }) => {
                 (creator, GROUP_KIND, number.into())

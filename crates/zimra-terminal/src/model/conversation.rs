@@ -57,6 +57,37 @@ enum ConversationKind {
     Unresolved,
 }
 
+/// A `request` is from an account that the caller does not follow, until the caller accepts it, reads it
+/// or sends to it. A conversation is `hidden` from the caller's choice until its next record, and a
+/// request while the caller blocks the account that started it.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ConversationState {
+    Active,
+    Request,
+    Hidden,
+}
+
+impl From<api::ConversationState> for ConversationState {
+    fn from(state: api::ConversationState) -> Self {
+        match state {
+            api::ConversationState::Active => Self::Active,
+            api::ConversationState::Request => Self::Request,
+            api::ConversationState::Hidden => Self::Hidden,
+        }
+    }
+}
+
+impl From<ConversationState> for api::ConversationState {
+    fn from(state: ConversationState) -> Self {
+        match state {
+            ConversationState::Active => Self::Active,
+            ConversationState::Request => Self::Request,
+            ConversationState::Hidden => Self::Hidden,
+        }
+    }
+}
+
 /// A conversation as the caller sees it.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Conversation {
@@ -90,6 +121,11 @@ pub(crate) struct Conversation {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     peer_read_sequence: Option<u64>,
+    state: ConversationState,
+    /// Present while the conversation is muted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    muted_until: Option<Time>,
     /// Absent in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -134,6 +170,8 @@ impl From<api::Conversation> for Conversation {
             unread_count: is_resolved.then_some(conversation.unread_count),
             peer_delivered_sequence: positions.map(|it| it.delivered_sequence),
             peer_read_sequence: positions.map(|it| it.read_sequence),
+            state: conversation.status.state.into(),
+            muted_until: conversation.status.muted_until.map(Time),
             members: conversation.members.map(convert_items),
         }
     }
@@ -236,6 +274,11 @@ pub(crate) struct Message {
     #[schema(nullable = false)]
     reactions: Option<Vec<Reaction>>,
     created_at: Time,
+    /// True in a group while the caller blocks the sender, and otherwise absent. The `text` or `title` is
+    /// then empty, and there is no `emoji`, `edit` or `attachments`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    withheld: Option<bool>,
     /// Only the sender sees it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -288,6 +331,7 @@ impl From<api::Message> for Message {
             edit: details.edit.map(Edit::from),
             reactions: Some(details.reactions).filter(|it| !it.is_empty()).map(convert_items),
             created_at: Time(message.created_at),
+            withheld: details.is_withheld.then_some(true),
             idempotency_key: message.idempotency_key.map(|key| key.to_string()),
             receipt: None,
         }
@@ -323,6 +367,12 @@ pub(crate) struct PeerPositionEvent {
     pub(crate) read_sequence: u64,
 }
 
+/// The data of a `settings` event: the caller accepted, hid, muted or unmuted a conversation, on any device.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct SettingsEvent {
+    pub(crate) conversation_id: ConversationId,
+}
+
 /// The data of a `gap` event: `backlog_limit` has omitted the records between `after` and `before`.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct GapEvent {
@@ -347,6 +397,7 @@ mod tests {
             read_sequence: 0,
             unread_count: 0,
             peer_positions: api::PeerPositions::default(),
+            status: api::RowStatus::default(),
             members: None,
         };
         let json = serde_json::to_value(Conversation::from(conversation)).unwrap();

@@ -13,7 +13,8 @@ use zimra_client::api;
 
 pub(crate) use account::{Account, Credentials, Profile, Session};
 pub(crate) use conversation::{
-    Conversation, ConversationEvent, GapEvent, Message, PeerPositionEvent, ReadEvent, Role,
+    Conversation, ConversationEvent, ConversationState, GapEvent, Message, PeerPositionEvent,
+    ReadEvent, Role, SettingsEvent,
 };
 pub(crate) use list::{
     ExpandQuery, List, ListQuery, SyncList, SyncQuery, convert_items, split_list,

@@ -12,7 +12,7 @@ use zimra_client::{AccountId, Client, ConversationId};
 use super::{Created, execute_command, respond_created};
 use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query};
-use crate::model::{self, Conversation, Role, SyncList, SyncQuery};
+use crate::model::{self, Conversation, ConversationState, Role, SyncList, SyncQuery};
 use crate::problem::Result;
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
@@ -56,6 +56,9 @@ struct ListOptions {
     /// Whether the caller accepts the `kind` `unresolved`. Otherwise such a list gets 503.
     #[param(default = false)]
     allow_unresolved: Option<bool>,
+    /// Lists only conversations in this state, and by default all but `hidden` ones. `since` ignores it.
+    #[param(inline)]
+    state: Option<ConversationState>,
 }
 
 /// Lists the caller's conversations, most recent first.
@@ -71,7 +74,15 @@ async fn list_conversations(
 ) -> Result<Json<SyncList<Conversation>>> {
     let (position, limit) = (query.get_position()?, query.get_limit());
     let allow_unresolved = options.allow_unresolved.unwrap_or(false);
-    let request = ConversationRequest::ListConversations { position, limit, allow_unresolved };
+    let request = match options.state.map(api::ConversationState::from) {
+        Some(state) => ConversationRequest::ListConversationsInState {
+            state,
+            position,
+            limit,
+            allow_unresolved,
+        },
+        None => ConversationRequest::ListConversations { position, limit, allow_unresolved },
+    };
     let page: SyncPage<api::Conversation> = caller.clone().execute(request).await?;
     let mut page = SyncList::from(page);
     super::expansion::expand_rows(caller, &expansion, &mut page.items).await;

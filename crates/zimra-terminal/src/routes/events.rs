@@ -22,6 +22,7 @@ use crate::caller::{READ_TIMEOUT, require_token};
 use crate::extract::{Query, create_syntax_problem, get_header};
 use crate::model::{
     ConversationEvent, ConversationId, Cursor, GapEvent, Message, PeerPositionEvent, ReadEvent,
+    SettingsEvent,
 };
 use crate::problem::{Problem, Result, create_field_problem};
 use crate::stream_compression::{accepts_gzip, compress_stream};
@@ -79,7 +80,7 @@ impl EventQuery {
     responses((
         status = OK, content_type = "text/event-stream",
         description = "Events named `message` (a Message), `read` (a ReadEvent), `conversation` \
-            (a ConversationEvent) and `peer_position` (a PeerPositionEvent). \
+            (a ConversationEvent), `settings` (a SettingsEvent) and `peer_position` (a PeerPositionEvent). \
             `notification` and `notifications_read` have a NotificationEvent. \
             Without a cursor, `ready` (an empty object) comes first. \
             With `backlog_limit`, `gap` (a GapEvent) names omitted records, and `caught_up` (an empty \
@@ -219,6 +220,10 @@ fn format_event(event: Result<Event, Error>) -> String {
         }
         EventBody::NotificationsRead { sequence } => {
             ("notifications_read", encode_json(super::NotificationEvent { sequence }))
+        }
+        EventBody::Settings { conversation_id } => {
+            let conversation_id = ConversationId(conversation_id);
+            ("settings", encode_json(SettingsEvent { conversation_id }))
         }
         EventBody::CaughtUp => ("caught_up", "{}".to_owned()),
     };

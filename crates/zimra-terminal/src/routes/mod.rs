@@ -7,13 +7,17 @@ mod conversations;
 mod engagement;
 mod events;
 mod expansion;
+mod export;
 mod graph;
 mod media;
 mod messages;
+mod moderation;
 mod people;
 mod positions;
 mod posts;
 mod push;
+mod recovery;
+mod settings;
 
 use axum::body::Bytes;
 use axum::http::{StatusCode, header};
@@ -27,6 +31,7 @@ use zimra_client::api::Operation;
 pub(crate) use self::accounts::TrustedProxies;
 pub(crate) use self::engagement::NotificationEvent;
 pub(crate) use self::events::SINCE_CURSOR_HEADER;
+pub use self::export::encode_export_page;
 use crate::caller::Caller;
 use crate::openapi::{BaseDocument, complete_document};
 use crate::problem::Result;
@@ -37,6 +42,10 @@ type Created<T> = (StatusCode, Json<T>);
 pub(crate) fn build_router(client: Client) -> Router {
     let (router, mut document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(accounts::build_router())
+        .merge(recovery::build_router())
+        .merge(settings::build_router())
+        .merge(moderation::build_router())
+        .merge(export::build_router())
         .merge(graph::build_router())
         .merge(people::build_router())
         .merge(posts::build_router())

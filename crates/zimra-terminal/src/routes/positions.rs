@@ -1,13 +1,12 @@
-//! Shared delivery and read positions, and the setting that keeps the latter private.
+//! Shared delivery and read positions.
 
-use axum::Json;
 use axum::http::StatusCode;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zimra_client::Client;
-use zimra_client::api::{self, AccountRequest, ConversationRequest};
+use zimra_client::api::{self, ConversationRequest};
 
 use super::execute_command;
 use crate::caller::Caller;
@@ -16,9 +15,7 @@ use crate::model::{ConversationId, convert_items};
 use crate::problem::Result;
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
-    OpenApiRouter::new()
-        .routes(routes!(set_positions))
-        .routes(routes!(get_settings, update_settings))
+    OpenApiRouter::new().routes(routes!(set_positions))
 }
 
 /// How far the caller has received and read one conversation. A lower value than before changes nothing.
@@ -59,43 +56,4 @@ struct PositionsBody {
 async fn set_positions(caller: Caller, Body(body): Body<PositionsBody>) -> Result<StatusCode> {
     execute_command(caller, ConversationRequest::SetPositions { items: convert_items(body.items) })
         .await
-}
-
-/// What the account has chosen for all of its devices.
-#[derive(Serialize, ToSchema)]
-struct Settings {
-    /// Whether peers learn how far the account has read. They learn of deliveries regardless.
-    share_read_position: bool,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct SettingsBody {
-    share_read_position: Option<bool>,
-}
-
-/// Returns the caller's settings.
-#[utoipa::path(
-    get, path = "/v1/accounts/me/settings", tag = "accounts",
-    responses((status = OK, description = "The settings.", body = Settings))
-)]
-async fn get_settings(caller: Caller) -> Result<Json<Settings>> {
-    respond_with_settings(caller, AccountRequest::GetSettings).await
-}
-
-/// Changes the settings that are given.
-#[utoipa::path(
-    patch, path = "/v1/accounts/me/settings", tag = "accounts", request_body = Option<SettingsBody>,
-    responses((status = OK, description = "All settings.", body = Settings))
-)]
-async fn update_settings(
-    caller: Caller,
-    Body(SettingsBody { share_read_position }): Body<SettingsBody>,
-) -> Result<Json<Settings>> {
-    respond_with_settings(caller, AccountRequest::UpdateSettings { share_read_position }).await
-}
-
-async fn respond_with_settings(caller: Caller, request: AccountRequest) -> Result<Json<Settings>> {
-    let api::Settings { share_read_position } = caller.execute(request).await?;
-    Ok(Json(Settings { share_read_position }))
 }

@@ -4,7 +4,13 @@ import {callApi, generateKey, retryCall} from "../api.js";
 import {createElement} from "../dom.js";
 import {isOwnAccount} from "../session.js";
 import {renderAttachments} from "./attachments.js";
-import {renderButton, renderConfirmedButton, renderText, renderTime} from "./components.js";
+import {
+	renderButton,
+	renderConfirmedButton,
+	renderReportButton,
+	renderText,
+	renderTime,
+} from "./components.js";
 
 const EMOJIS = ["👍", "❤️", "😂", "😮", "😢", "🙏"];
 
@@ -33,7 +39,9 @@ export function renderBubble(state, actions, previous) {
 			renderButton("React", "link", () => actions.togglePicker(sequence)),
 			renderButton("Reply", "link", () => actions.startReply(message)),
 			state.isEditable && renderButton("Edit", "link", () => actions.startEdit(message)),
-			isOwn && renderConfirmedButton("Delete", "Delete this message for everyone?", deleteMessage),
+			state.isDeletable &&
+				renderConfirmedButton("Delete", "Delete this message for everyone?", deleteMessage),
+			!isOwn && renderReportButton(`conversation-${message.conversation_id}${sequence}`),
 			message.edit && createElement("small", {}, "edited"),
 			renderTime(message.created_at),
 			receipt && createElement("small", {role: "img", ariaLabel: receipt}, marks[receipt]),

@@ -65,6 +65,7 @@ export function getTitle(conversation) {
 /** @param {Message} message */
 export function describeMessage(message) {
 	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
+	if (message.withheld) return "From a blocked account";
 	if (kind === "text")
 		return message.edit?.text || text || describeFile(attachments?.[0].content_type ?? "");
 	if (kind === "deleted") return "Message deleted";
@@ -100,6 +101,7 @@ function describeRow(conversation, unsentEntries) {
 		id,
 		title,
 		colourSeed: peer?.handle ?? title,
+		label: conversation.state === "request" ? "Request" : conversation.muted_until ? "Muted" : "",
 		text: last_message ? describeMessage(last_message) : emptyText,
 		time: last_message?.created_at,
 		status: unsent.some(entry => entry.refusal) ? "Not sent" : unsent.length ? "Sending…" : "",
@@ -112,7 +114,7 @@ function describeRow(conversation, unsentEntries) {
  * @param {ReturnType<typeof describeRow>} state
  * @param {HTMLElement} [previous]
  */
-function renderRow({id, title, colourSeed, text, time, status, unread_count}, previous) {
+function renderRow({id, title, colourSeed, label, text, time, status, unread_count}, previous) {
 	const row =
 		previous ?? createElement("a", {id: `chat-${id}`, className: "row", href: `#/chat/${id}`});
 	row.replaceChildren(
@@ -123,6 +125,7 @@ function renderRow({id, title, colourSeed, text, time, status, unread_count}, pr
 			createElement("bdi", "name", title),
 			createElement("small", {}, text),
 		),
+		...(label ? [createElement("em", "notice", label)] : []),
 		...(time ? [renderTime(time)] : []),
 		...(status ? [createElement("span", "badge", status)] : []),
 		createElement("span", "badge", String(unread_count || "")),

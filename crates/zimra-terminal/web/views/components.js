@@ -73,6 +73,14 @@ export function renderRelationItem(account, path) {
 	return renderAccountItem(account, button);
 }
 
+/**
+ * Returns the control that opens the form for a report.
+ * @param {string} target The id of the view `renderReport`.
+ */
+export function renderReportButton(target) {
+	return renderButton("Report", "link", () => location.assign(`#/report/${target}`));
+}
+
 /** @param {string} text A user's text, in any script. */
 export function renderText(text) {
 	return createElement("p", {className: "text", dir: "auto"}, text);
@@ -205,7 +213,10 @@ export async function appendPage(list, path, renderItem, signal) {
 export function appendItems(list, path, renderItem, signal, page) {
 	list.append(...page.items.map(renderItem));
 	if (page.next_cursor) {
-		const nextPath = `${path.split("?")[0]}?cursor=${page.next_cursor}`;
+		const [route, query] = path.split("?");
+		const parameters = new URLSearchParams(query);
+		parameters.set("cursor", page.next_cursor);
+		const nextPath = `${route}?${parameters}`;
 		const button = renderButton("Show more", "link more", async () => {
 			await appendPage(list, nextPath, renderItem, signal);
 			button.remove();

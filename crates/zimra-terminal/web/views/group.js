@@ -1,7 +1,7 @@
 // Starting a conversation, and managing its members.
 
 import {callApi, generateKey, lookUpHandle, retryCall} from "../api.js";
-import {createElement, showToast} from "../dom.js";
+import {ElementCache, createElement, showToast, updateChildren} from "../dom.js";
 import {conversations, inboxChanged, loadConversation} from "../inbox.js";
 import {getDisplayName} from "../names.js";
 import {isOwnAccount} from "../session.js";
@@ -16,6 +16,7 @@ import {
 	renderScrollArea,
 	renderSubmitButton,
 } from "./components.js";
+import {renderChatControls} from "./safety.js";
 
 /**
  * Creates a conversation, or finds the direct one, and shows it.
@@ -72,9 +73,14 @@ export function renderMembers(signal, conversationId) {
 		renderSubmitButton("Add"),
 	);
 	const adminForms = createElement("div", {hidden: true}, titleForm, memberForm);
+	const [controls, elements] = [createElement("div", "stack"), new ElementCache()];
 	inboxChanged.addListener(() => {
-		const {kind, title = "", members} = conversations.get(conversationId) ?? {};
-		if (!members) return;
+		const conversation = conversations.get(conversationId);
+		if (!conversation?.members) return;
+		const {kind, title = "", members, state, muted_until} = conversation;
+		updateChildren(controls, [
+			elements.getElement(0, [state, muted_until], () => renderChatControls(conversation)),
+		]);
 		const ownMember = members.find(({account_id}) => isOwnAccount(account_id));
 		const ownRole = kind === "group" ? ownMember?.role : undefined;
 		adminForms.hidden = ownRole !== "admin";
@@ -86,7 +92,7 @@ export function renderMembers(signal, conversationId) {
 	loadConversation(conversationId);
 	return [
 		renderHeader("Members", {backUrl: `#/chat/${conversationId}`}),
-		renderScrollArea(adminForms, list),
+		renderScrollArea(controls, adminForms, list),
 	];
 }
 

@@ -11,6 +11,7 @@ import {
 	renderButton,
 	renderConfirmedButton,
 	renderEntry,
+	renderReportButton,
 	renderText,
 	renderTime,
 } from "./components.js";
@@ -148,8 +149,9 @@ function createPostElement(post) {
 		renderConfirmedButton("Repost", "Repost this for your followers?", repost),
 		post.reply_to &&
 			createElement("a", {className: "link", href: `#/post/${post.reply_to}`}, "Original post"),
-		isOwnAccount(post.author.account_id) &&
-			renderConfirmedButton("Delete", "Delete this post?", deletePost),
+		isOwnAccount(post.author.account_id)
+			? renderConfirmedButton("Delete", "Delete this post?", deletePost)
+			: renderReportButton(`post-${post.post_id}`),
 	);
 	/** @type {HTMLElement} */
 	const element = createElement(

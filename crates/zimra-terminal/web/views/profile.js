@@ -22,6 +22,7 @@ import {
 	renderForm,
 	renderHeader,
 	renderList,
+	renderReportButton,
 	renderScrollArea,
 	renderSubmitButton,
 	renderText,
@@ -138,6 +139,7 @@ function renderRelations({account_id, following, blocked}, changeProfile, signal
 		renderButton(following ? "Unfollow" : "Follow", following ? "" : "primary", toggleFollow),
 		renderButton("Message", "", () => openConversation({member_ids: [account_id]}, signal)),
 		renderButton(blocked ? "Unblock" : "Block", "link", toggleBlock),
+		renderReportButton(`account-${account_id}`),
 	);
 }
 

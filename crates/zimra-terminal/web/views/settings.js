@@ -2,9 +2,11 @@
 
 import {callApi, generateKey, loadResource, retryCall} from "../api.js";
 import {createElement, showToast} from "../dom.js";
+import {credentials, setCodeReminder} from "../session.js";
 import {handleRevocation} from "../sign-out.js";
 import {
 	appendPage,
+	renderButton,
 	renderForm,
 	renderHeader,
 	renderList,
@@ -14,6 +16,7 @@ import {
 	renderSubmitButton,
 } from "./components.js";
 import {renderPushSwitch} from "./push-switch.js";
+import {downloadExport, renderPolicyField} from "./safety.js";
 
 /**
  * The last password change, while it is unknown whether it was saved.
@@ -31,10 +34,19 @@ export function renderSettings(signal) {
 			createElement("h2", {}, "Privacy"),
 			renderSharingSwitch(signal),
 			renderPushSwitch(signal),
+			renderPolicyField(signal),
+			renderLink("hidden-chats", "Hidden chats"),
 			createElement("h2", {}, "Password"),
 			renderPasswordForm(),
+			renderLink("recovery-code", "Recovery code"),
 			createElement("h2", {}, "Blocked accounts"),
 			blocks,
+			createElement("h2", {}, "Your data"),
+			createElement(
+				"div",
+				"stack",
+				renderButton("Download my data", "", () => downloadExport(signal)),
+			),
 			createElement("h2", {}, "Delete account"),
 			renderDeletionForm(),
 		),
@@ -85,6 +97,7 @@ function renderPasswordForm() {
 		async fields => {
 			await changePassword(fields);
 			form.reset();
+			setCodeReminder(credentials?.account_id);
 			showToast("Your password is changed, and your other devices are signed out.");
 		},
 		renderPasswordField("Current password", "current_password", "current-password"),
@@ -92,6 +105,15 @@ function renderPasswordForm() {
 		renderSubmitButton("Change password"),
 	);
 	return form;
+}
+
+/** @type {(name: string, label: string) => HTMLElement} */
+function renderLink(name, label) {
+	return createElement(
+		"div",
+		"stack",
+		createElement("a", {className: "link", href: `#/${name}`}, label),
+	);
 }
 
 function renderDeletionForm() {

@@ -1,12 +1,14 @@
 // A post with its replies.
 
-import {getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
+import {callApi, getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
 import {createElement, updateChildren} from "../dom.js";
 import {enqueueWrite, entryAcknowledged} from "../outbox.js";
 import {getPreviousUrl} from "../scroll.js";
+import {isOwnAccount} from "../session.js";
 import {
 	renderButton,
 	renderComposer,
+	renderConfirmedButton,
 	renderHeader,
 	renderList,
 	renderScrollArea,
@@ -38,6 +40,22 @@ export function renderThread(signal, postId) {
 		minCount = replies.querySelectorAll("article").length + PAGE_POST_COUNT;
 		return refreshReplies();
 	});
+	/** @param {Post} reply */
+	const renderReply = reply => {
+		const element = renderPost(reply);
+		if (!isOwnAccount(reply.author.account_id) && !element.querySelector(".removal")) {
+			const removeReply = () =>
+				callApi("DELETE", `/posts/${postId}/replies/${reply.post_id}`).then(refreshReplies);
+			const button = renderConfirmedButton(
+				"Remove",
+				"Remove this reply from your post?",
+				removeReply,
+			);
+			button.classList.add("removal");
+			element.querySelector(":scope > footer")?.append(button);
+		}
+		return element;
+	};
 	const isUnlisted = (id = "") => !replies.children.namedItem(`post-${id}`);
 	const refreshPost = serializeCall(async () => {
 		const [post, ...ownReplies] = await Promise.all(
@@ -47,6 +65,7 @@ export function renderThread(signal, postId) {
 				.map(path => getResource(path, signal).catch(ignoreNotFound)),
 		);
 		parent.ariaBusy = null;
+		replies.classList.toggle("removable", !!post && isOwnAccount(post.author.account_id));
 		section.hidden = !post;
 		// The user can still copy a draft.
 		composer.hidden = !post && !composer.querySelector("textarea")?.value;
@@ -59,7 +78,7 @@ export function renderThread(signal, postId) {
 		const list = await loadPosts(`/posts/${postId}/replies`, minCount, signal);
 		const {items = [], next_cursor} = list ?? {};
 		replies.ariaBusy = list ? null : "true";
-		updateChildren(replies, [...items.map(renderPost), ...(next_cursor ? [moreButton] : [])]);
+		updateChildren(replies, [...items.map(renderReply), ...(next_cursor ? [moreButton] : [])]);
 	}, signal);
 	entryAcknowledged.addListener(result => {
 		if ("post_id" in result && result.reply_to === postId) postIds.push(result.post_id);

@@ -170,12 +170,19 @@ export class Transcript {
 			kind,
 			peer_delivered_sequence = 0,
 			peer_read_sequence = 0,
+			members,
 		} = conversations.get(conversation_id) ?? {};
 		const isOwn = isOwnAccount(sender_id);
 		const delivery = sequence <= peer_delivered_sequence ? "Delivered" : "Sent";
 		return {
 			message,
-			text: message.edit?.text ?? message.text ?? describeMessage(message),
+			text:
+				(message.withheld ? null : (message.edit?.text ?? message.text)) ??
+				describeMessage(message),
+			isDeletable:
+				isOwn ||
+				(kind === "group" &&
+					!!members?.some(it => it.role === "admin" && isOwnAccount(it.account_id))),
 			senderName: !isOwn && kind === "group" ? getMemberName(conversation_id, sender_id) : "",
 			quote: reply_to_sequence ? this.#describeQuote(reply_to_sequence) : undefined,
 			receipt: isOwn && kind === "direct" && (sequence <= peer_read_sequence ? "Read" : delivery),

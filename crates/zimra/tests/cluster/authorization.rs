@@ -30,6 +30,8 @@ const CASES: &str = r#"
 204 204 204 204 204 401 401  DELETE /v1/push
 200 200 200 200 200 401 401  GET /v1/accounts/$owner
 200 200 200 200 200 401 401  GET /v1/accounts/lookup?handle=owner
+201 201 201 201 201 401 401  POST /v1/accounts/me/recovery-codes {"password": "correct horse"}
+401 401 401 401 401 401 401  POST /v1/recoveries {"handle": "owner", "recovery_code": "00000000000000000000000000000000", "password": "correct horse"}
 204 204 204 204 204 401 401  PUT /v1/accounts/me/password $password_change
 401 401 401 401 401 401 401  DELETE /v1/accounts/me {"password": "wrong password"}
 400 204 204 204 403 401 401  PUT /v1/following/$owner
@@ -42,9 +44,6 @@ const CASES: &str = r#"
 204 204 204 204 204 401 401  DELETE /v1/blocks/$guest
 201 201 201 201 201 401 401  POST /v1/posts {"text": "text"}
 201 201 201 201 403 401 401  POST /v1/posts {"text": "text", "reply_to": "$post"}
-200 200 200 200 200 401 401  GET /v1/posts/$post
-200 200 200 200 200 401 401  GET /v1/posts/$post/replies
-200 200 200 200 200 401 401  GET /v1/accounts/$owner/posts
 200 200 200 200 200 401 401  GET /v1/posts?ids=$post&expand=true
 200 200 200 200 200 401 401  GET /v1/accounts?ids=$owner&handles=member
 201 201 201 201 403 401 401  POST /v1/posts {"repost_of": "$post"}
@@ -53,6 +52,13 @@ const CASES: &str = r#"
 200 200 200 200 200 401 401  GET /v1/likes
 200 200 200 200 200 401 401  GET /v1/notifications
 204 204 204 204 204 401 401  PUT /v1/notifications/read {"sequence": 0}
+200 200 200 200 404 401 401  GET /v1/posts/$post
+200 200 200 200 404 401 401  GET /v1/posts/$post/replies
+200 200 200 200 404 401 401  GET /v1/accounts/$owner/posts
+204 204 204 204 204 401 401  POST /v1/reports {"post_id": "$post", "reason": "spam"}
+204 204 204 404 404 401 401  POST /v1/reports {"conversation_id": "$group", "sequence": 1, "reason": "spam"}
+200 200 200 200 200 401 401  GET /v1/accounts/me/export
+204 403 403 403 403 401 401  DELETE /v1/posts/$post/replies/$reply
 204 403 403 403 403 401 401  DELETE /v1/posts/$post
 200 200 200 200 200 401 401  GET /v1/feed
 400 201 201 201 201 401 401  POST /v1/conversations {"member_ids": ["$owner"]}
@@ -71,6 +77,8 @@ const CASES: &str = r#"
 204 204 204 404 404 401 401  PUT /v1/positions {"items": [{"conversation_id": "$group", "read_sequence": 1}]}
 204 403 403 404 404 401 401  DELETE /v1/conversations/$group/messages/$sequence
 204 204 204 404 404 401 401  PUT /v1/conversations/$group/read {"sequence": 1}
+204 204 204 404 404 401 401  DELETE /v1/conversations/$group
+204 204 204 404 404 401 401  PUT /v1/conversations/$group/settings {"state": "active"}
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$guest
 403 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$blocked
 204 403 404 404 404 401 401  DELETE /v1/conversations/$group/members/$guest
@@ -127,6 +135,8 @@ impl Fixture {
         let hash = String::from_iter(hash_bytes::<32>(b"text").map(|byte| format!("{byte:02x}")));
         let declaration = json!({"purpose": "post", "content_type": "image/png", "byte_count": 4, "sha256": hash});
         let upload = owner.post("/v1/uploads", "upload", declaration.clone());
+        let post = get_text(&owner.post("/v1/posts", "1", json!({"text": "text"})), "post_id");
+        let reply = member.post("/v1/posts", "1", json!({"text": "text", "reply_to": post}));
         let variables = vec![
             ("$owner", owner.account_id.clone()),
             ("$member", member.account_id.clone()),
@@ -136,7 +146,8 @@ impl Fixture {
             ("$direct", direct),
             ("$sequence", "1".to_owned()),
             ("$session", owner.add_device().1),
-            ("$post", get_text(&owner.post("/v1/posts", "1", json!({"text": "text"})), "post_id")),
+            ("$post", post),
+            ("$reply", get_text(&reply, "post_id")),
             ("$password_change", password_change.to_string()),
             ("$declaration", declaration.to_string()),
             ("$upload", get_text(&upload, "upload_id")),

@@ -38,6 +38,17 @@ const CASES: &str = r#"
 400 invalid_request role PUT $conversation/members/$unknown_id {"role": "king"}
 400 invalid_request handle POST /v1/accounts {"handle": "a b", "password": "12345678"}
 400 invalid_request password POST /v1/accounts {"handle": "abc", "password": "short"}
+400 invalid_request recovery_code POST /v1/recoveries {$account, "recovery_code": "1234"}
+400 invalid_request password POST /v1/accounts/me/recovery-codes
+400 invalid_request muted_until PUT $conversation/settings {"muted_until": "tomorrow"}
+400 invalid_request state PUT $conversation/settings {"state": "request"}
+400 invalid_request state GET /v1/conversations?state=muted
+400 invalid_request conversations_from PATCH /v1/accounts/me/settings {"conversations_from": "nobody"}
+400 invalid_request body POST /v1/reports {"reason": "spam"}
+400 invalid_request reason POST /v1/reports {"post_id": "$unknown_id", "reason": "dislike"}
+404 not_found - POST /v1/reports {"post_id": "$unknown_id", "reason": "spam"}
+413 too_large comment POST /v1/reports {"post_id": "$unknown_id", "reason": "spam", "comment": "$long_text"}
+400 invalid_cursor cursor GET /v1/accounts/me/export?cursor=malformed
 400 invalid_request longitude POST /v1/accounts {$account, "latitude": 1}
 400 invalid_request latitude POST /v1/accounts {$account, "latitude": 91, "longitude": 0}
 422 outside_coverage latitude POST /v1/accounts {$account, "latitude": 80, "longitude": 0}
@@ -115,7 +126,7 @@ fn every_write_refuses_an_unknown_field() {
     let mut write_count = 0;
     for (path, operations) in document["paths"].as_object().unwrap() {
         let path = path.replace("{id}", UNKNOWN_ID).replace("{account_id}", UNKNOWN_ID);
-        let path = path.replace("{sequence}", "1");
+        let path = path.replace("{sequence}", "1").replace("{reply_id}", UNKNOWN_ID);
         for (method, operation) in operations.as_object().unwrap() {
             let is_file =
                 operation["requestBody"]["content"]["application/octet-stream"].is_object();

@@ -118,9 +118,15 @@ impl Environment {
 
     /// Runs a command that must succeed.
     pub(crate) fn expect_success(&self, arguments: &str) {
+        self.read_output(arguments);
+    }
+
+    /// Like [`Self::expect_success`], and returns the standard output.
+    pub(crate) fn read_output(&self, arguments: &str) -> String {
         let Output { status, stdout, stderr } = self.run_command(arguments);
-        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        let text = String::from_utf8([&stdout[..], &stderr].concat()).unwrap();
         assert!(status.success(), "`zimra {arguments}` failed:\n{text}");
+        String::from_utf8(stdout).unwrap()
     }
 
     /// Runs a command that must fail with exit code 1 and a message that contains `expected`.

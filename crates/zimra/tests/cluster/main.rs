@@ -24,6 +24,7 @@ mod replacement;
 mod restore;
 mod retirement;
 mod rust_client;
+mod safety;
 mod schema_limits;
 mod slow_link;
 mod terminal;

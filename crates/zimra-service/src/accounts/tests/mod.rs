@@ -1,6 +1,7 @@
 //! Sign-up, sessions, passwords, profiles and limits, through whole requests.
 
 mod limits;
+mod recovery_codes;
 mod refusals;
 mod repeats;
 

@@ -7,13 +7,6 @@ use super::*;
 use crate::testing::NetworkFaults;
 use crate::testing::user::{LIMA, PASSWORD};
 
-fn add_member(admin: TestUser, conversation_id: ConversationId, member: TestUser) {
-    let account_id = member.id;
-    admin
-        .execute(ConversationRequest::AddMember { conversation_id, account_id, role: None })
-        .unwrap();
-}
-
 #[test]
 fn deleted_account_leaves_a_later_group_and_passes_on_the_admin_role() {
     for home in [LAGOS, DHAKA] {
@@ -24,7 +17,9 @@ fn deleted_account_leaves_a_later_group_and_passes_on_the_admin_role() {
         deleted.delete_account(PASSWORD).unwrap();
         cluster.advance_time(DELIVERY_TIME);
         let conversation_id = admin.create_conversation(&[], Some("title")).unwrap();
-        [deleted, member].into_iter().for_each(|it| add_member(admin, conversation_id, it));
+        [deleted, member]
+            .into_iter()
+            .for_each(|it| admin.add_unchecked_member(conversation_id, it, None));
         let account_id = admin.id;
         admin.execute(ConversationRequest::RemoveMember { conversation_id, account_id }).unwrap();
         cluster.advance_time(2 * DELIVERY_TIME);
@@ -47,7 +42,7 @@ fn deleted_account_leaves_a_group_that_adds_it_again_during_the_erasure() {
         cluster.set_network_faults(NetworkFaults { jitter, ..NetworkFaults::default() });
         deleted.delete_account(PASSWORD).unwrap();
         cluster.advance_time(Duration::from_millis(10 * seed));
-        add_member(admin, group, deleted);
+        admin.add_unchecked_member(group, deleted, None);
         cluster.advance_time(5 * DELIVERY_TIME);
         assert_eq!(admin.get_conversation(group).unwrap().members.unwrap().len(), 1, "seed {seed}");
     }

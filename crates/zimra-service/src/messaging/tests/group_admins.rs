@@ -100,7 +100,7 @@ fn account_that_joins_during_its_suspension_counts_as_suspended() {
     let (creator, [member], id) = create_group(&cluster, [DHAKA]);
     let suspended = TestUser::sign_up(&cluster, "suspended", LIMA);
     change_suspension(suspended, true);
-    creator.set_role(id, suspended, Role::Admin).unwrap();
+    creator.add_unchecked_member(id, suspended, Some(Role::Admin));
     cluster.advance_time(MAX_LAG);
     assert_eq!(creator.set_role(id, creator, Role::Member), Err(ErrorCode::Forbidden));
     creator.leave_group(id);
@@ -148,12 +148,12 @@ fn recovered_cell_of_a_group_learns_of_a_suspension_again() {
 }
 
 #[test]
-fn block_with_every_other_member_stops_a_title_wherever_the_group_is() {
+fn block_by_a_member_or_of_all_stops_a_title_wherever_the_group_is() {
     for homes in [[LAGOS, LIMA], [LIMA, LAGOS], [LIMA, DHAKA]] {
         let cluster = create_cluster();
         let (creator, [admin, blocker], conversation_id) = create_group(&cluster, homes);
         creator.set_role(conversation_id, admin, Role::Admin).unwrap();
-        blocker.set_blocked(admin, true);
+        admin.set_blocked(blocker, true);
         cluster.advance_time(MAX_LAG);
         let build_change = |title: &str| {
             let title = title.into();
@@ -166,8 +166,12 @@ fn block_with_every_other_member_stops_a_title_wherever_the_group_is() {
         assert_eq!([&refused, &accepted].map(get_error), [Some(ErrorCode::Blocked), None]);
         let kind = blocker.get_conversation(conversation_id).unwrap().kind;
         assert_eq!(kind, ConversationKind::Group { title: "Accepted".into() });
-        blocker.set_blocked(admin, false);
+        admin.set_blocked(blocker, false);
         cluster.advance_time(MAX_LAG);
         assert_eq!([&refused, &later].map(get_error), [Some(ErrorCode::Blocked), None]);
+        admin.set_role(conversation_id, creator, Role::Member).unwrap();
+        blocker.set_blocked(admin, true);
+        let result = cluster.execute_request(&build_change("Unwanted"));
+        assert_eq!(result.unwrap_err().code, ErrorCode::Blocked);
     }
 }

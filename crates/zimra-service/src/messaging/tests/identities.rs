@@ -121,7 +121,10 @@ fn stored_results_match_their_golden_file() {
             .into(),
         ),
         ("set_push", AccountRequest::SetPushSubscription { subscription: None }.into()),
-        ("update_settings", UpdateSettings { share_read_position: Some(false) }.into()),
+        (
+            "update_settings",
+            UpdateSettings { share_read_position: Some(false), conversations_from: None }.into(),
+        ),
     ];
     let mut golden = zimra_golden::Golden::default();
     for is_suspended in [false, true] {

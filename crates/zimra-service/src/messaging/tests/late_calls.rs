@@ -170,7 +170,11 @@ fn addition_that_a_third_cell_is_committing_precedes_a_concurrent_block() {
     let request = build_addition(adder, conversation_id, blocker);
     let mut addition = Box::pin(cluster.send_request(&request));
     assert!(addition.as_mut().now_or_never().is_none());
-    cluster.advance_time(4 * crate::testing::LINK_DELAY);
+    // The first round trip asks the cell of the new member.
+    for _ in 0..8 {
+        cluster.advance_time(crate::testing::LINK_DELAY);
+        assert!(addition.as_mut().now_or_never().is_none());
+    }
     blocker.set_blocked(adder, true);
     assert!(addition.as_mut().now_or_never().is_none());
     assert_eq!(cluster.block_on(addition), Ok(Response::Done));

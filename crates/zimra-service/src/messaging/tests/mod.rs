@@ -11,6 +11,7 @@ mod exact_counts;
 mod finality;
 mod group_admins;
 mod groups;
+mod harassment;
 mod identities;
 mod intents;
 mod late_calls;
@@ -182,6 +183,32 @@ impl TestUser<'_> {
             Response::Conversations(page) => Ok(page),
             response => panic!("expected conversations, got {response:?}"),
         }
+    }
+
+    /// Commits an addition as if the member's cell had been unreachable, or had answered earlier.
+    fn add_unchecked_member(
+        &self,
+        id: ConversationId,
+        member: TestUser,
+        role: Option<zimra_protocol::api::Role>,
+    ) {
+        use zimra_social::messaging::{ChangeGroup, GroupChange};
+        let conversation =
+            self.cluster.get_access_service().shared.cipher.decrypt_conversation(id).unwrap();
+        let (change, now) =
+            (GroupChange::AddMember(member.key, role), self.cluster.get_time().wall);
+        let command = ChangeGroup {
+            conversation,
+            actor: self.key,
+            change,
+            is_blocked: false,
+            write: None,
+            now,
+        };
+        let cell = conversation.get_home_cell();
+        self.cluster
+            .block_on(self.cluster.get_holder(cell).propose_command(cell, command))
+            .unwrap();
     }
 
     fn set_blocked(&self, other: TestUser, is_blocked: bool) {

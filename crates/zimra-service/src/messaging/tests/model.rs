@@ -35,6 +35,7 @@ struct ModelConversation {
     /// Has an entry for each member and former member.
     read_sequences: BTreeMap<usize, u64>,
     records: Vec<ModelRecord>,
+    is_group: bool,
 }
 
 impl ModelConversation {
@@ -46,6 +47,7 @@ impl ModelConversation {
             members: members.iter().map(|&member| (member, (get_role(member), 1))).collect(),
             read_sequences: members.iter().map(|&member| (member, 0)).collect(),
             records: Vec::new(),
+            is_group: members.len() > 2,
         }
     }
 
@@ -96,11 +98,12 @@ impl ModelConversation {
     }
 
     fn delete_message(&mut self, actor: usize, sequence: u64) -> Result<(), ErrorCode> {
+        let is_admin = self.is_group && self.require_admin(actor).is_ok();
         let record = self.records.get_mut(sequence as usize - 1);
         let record = record.filter(|record| record.readers.contains(&actor));
         let record = record.ok_or(ErrorCode::NotFound)?;
         let is_text = matches!(record.content, MessageContent::Text(_) | MessageContent::Deleted);
-        if record.sender != actor || !is_text {
+        if (record.sender != actor && !is_admin) || !is_text {
             return Err(ErrorCode::Forbidden);
         }
         record.content = MessageContent::Deleted;

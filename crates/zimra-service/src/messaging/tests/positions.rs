@@ -81,11 +81,19 @@ fn read_position_stays_private_by_the_setting_the_older_route_and_a_block() {
     far.execute(ConversationRequest::MarkRead { conversation_id: id, sequence: 1 }).unwrap();
     assert_eq!(get_peer_positions(near, id), (0, 0));
 
-    let build_change =
-        |it| far.build_request(AccountRequest::UpdateSettings { share_read_position: Some(it) });
+    let build_change = |it| {
+        far.build_request(AccountRequest::UpdateSettings {
+            share_read_position: Some(it),
+            conversations_from: None,
+        })
+    };
     let (disabling, enabling) = (build_change(false), build_change(true));
-    let to_response =
-        |share_read_position| Ok(Response::Settings(Settings { share_read_position }));
+    let to_response = |share_read_position| {
+        Ok(Response::Settings(Settings {
+            share_read_position,
+            conversations_from: Default::default(),
+        }))
+    };
     assert_eq!(cluster.execute_request(&disabling), to_response(false));
     far.execute(build_update(&[(id, 0, 2)])).unwrap();
     assert_eq!(

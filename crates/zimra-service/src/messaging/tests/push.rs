@@ -23,7 +23,11 @@ fn build_change(endpoint: Option<String>) -> AccountRequest {
     AccountRequest::SetPushSubscription { subscription: endpoint.map(build).map(Box::new) }
 }
 
+/// Also makes the conversations of strangers active, because a request causes no push.
 fn subscribe_at(user: TestUser, path: &str) {
+    let conversations_from = Some(zimra_protocol::api::ContactPolicy::Everyone);
+    user.execute(AccountRequest::UpdateSettings { share_read_position: None, conversations_from })
+        .unwrap();
     user.execute(build_change(Some(format!("{ORIGIN}{path}")))).unwrap();
 }
 
@@ -50,6 +54,19 @@ fn collect_pushes(cluster: &TestCluster, duration: Duration) -> Vec<String> {
         let counts = Vec::from_iter(content.conversations.iter().map(|it| it.unread_count));
         format!("{} {counts:?}", endpoint.replace(ORIGIN, ""))
     }))
+}
+
+#[test]
+fn request_causes_no_push_until_it_is_accepted() {
+    let cluster = create_push_cluster();
+    let (reader, sender, _) = create_far_pair(&cluster);
+    reader.execute(build_change(Some(format!("{ORIGIN}phone")))).unwrap();
+    let group = sender.create_conversation(&[reader], Some("Group")).unwrap();
+    sender.send_text(group, "text").unwrap();
+    assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), [""; 0]);
+    reader.send_text(group, "answer").unwrap();
+    sender.send_text(group, "text").unwrap();
+    assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), ["phone [1]"]);
 }
 
 #[test]

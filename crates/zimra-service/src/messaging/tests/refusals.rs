@@ -2,6 +2,8 @@
 
 use zimra_protocol::IdempotencyKey;
 
+use zimra_protocol::api::{MessageContent, MessageDetails};
+
 use super::*;
 
 /// Executes `operations` before and after `permit_writes`, and expects the same refusals.
@@ -122,8 +124,14 @@ fn block_of_one_member_silences_no_other() {
     let conversation_id = blocker.create_conversation(&[sender, reader], Some("Group")).unwrap();
     blocker.set_blocked(sender, true);
     sender.send_text(conversation_id, "hello").unwrap();
-    assert_eq!(reader.list_history(conversation_id).len(), 1);
-    assert_eq!(blocker.list_history(conversation_id), reader.list_history(conversation_id));
+    let [message] = &reader.list_history(conversation_id)[..] else {
+        panic!("expected one message")
+    };
+    assert_eq!(message.content, MessageContent::Text("hello".into()));
+    let details = Some(Box::new(MessageDetails { is_withheld: true, ..MessageDetails::default() }));
+    let withheld =
+        Message { content: MessageContent::Text(String::new()), details, ..message.clone() };
+    assert_eq!(blocker.list_history(conversation_id), [withheld]);
 }
 
 #[test]

@@ -1,0 +1,324 @@
+//! What a block, and the settings of conversations, keep from an account.
+
+use zimra_protocol::api::ConversationState::{self, Active, Hidden, Request as Requested};
+use zimra_protocol::api::{
+    AccountRequest, ContactPolicy, ConversationKind, MessageContent, PageQuery, Role,
+};
+use zimra_protocol::{PostId, Timestamp};
+use zimra_social::messaging::should_notify;
+
+use super::repeats::set_suspended;
+use super::*;
+use crate::testing::user::{LIMA, PASSWORD};
+
+const PAGE: PageQuery = PageQuery { cursor: None, limit: 20 };
+
+fn create_users(cluster: &TestCluster) -> [TestUser<'_>; 3] {
+    [("amara", LAGOS), ("bashir", DHAKA), ("carmen", LIMA)]
+        .map(|(handle, home)| TestUser::sign_up(cluster, handle, home))
+}
+
+fn list_states(user: TestUser, position: SyncPosition) -> Vec<ConversationState> {
+    user.cluster.advance_time(DELIVERY_TIME);
+    user.list_conversations(position, 20).items.iter().map(|it| it.status.state).collect()
+}
+
+fn build_row_update(
+    conversation_id: ConversationId,
+    is_hidden: Option<bool>,
+    muted_until: Option<Timestamp>,
+) -> ConversationRequest {
+    ConversationRequest::UpdateRow { conversation_id, is_hidden, muted_until }
+}
+
+fn get_cursor(user: TestUser) -> SyncPosition {
+    user.cluster.advance_time(DELIVERY_TIME);
+    SyncPosition::Since(user.list_conversations(SyncPosition::Newest, 1).since_cursor)
+}
+
+fn is_notified(user: TestUser, id: ConversationId) -> bool {
+    let conversation =
+        user.cluster.get_access_service().shared.cipher.decrypt_conversation(id).unwrap();
+    should_notify(
+        &user.cluster.get_state(user.key.cell),
+        user.key,
+        conversation,
+        user.cluster.get_time().wall,
+    )
+}
+
+fn create_post(user: TestUser, text: &str, reply_to: Option<PostId>) -> PostId {
+    match user.execute(PostRequest::CreatePost {
+        text: text.into(),
+        reply_to,
+        attachments: Vec::new(),
+    }) {
+        Ok(Response::Post(post, _)) => post.decode().unwrap().post_id,
+        result => panic!("expected a post, got {result:?}"),
+    }
+}
+
+fn list_replies(reader: TestUser, post_id: PostId) -> Result<Vec<String>, ErrorCode> {
+    match reader.execute(PostRequest::ListReplies { post_id, page: PAGE })? {
+        Response::Posts(page) => {
+            Ok(page.items.iter().map(|it| it.decode().unwrap().text).collect())
+        }
+        response => panic!("expected posts, got {response:?}"),
+    }
+}
+
+#[test]
+fn block_hides_all_requests_of_a_stranger_and_no_accepted_conversation() {
+    let cluster = create_cluster();
+    let [user, stranger, friend] = create_users(&cluster);
+    user.execute(PostRequest::SetFollowing { account_id: friend.id, is_following: true }).unwrap();
+    let friend_id = friend.create_conversation(&[user], None).unwrap();
+    cluster.advance_time(DELIVERY_TIME);
+    let ids = [None, Some("1"), Some("2")]
+        .map(|title| stranger.create_conversation(&[user], title).unwrap());
+    assert_eq!(list_states(user, SyncPosition::Newest), [Requested, Requested, Requested, Active]);
+    assert_eq!(list_states(stranger, SyncPosition::Newest), [Active; 3]);
+    assert_eq!([friend_id, ids[0]].map(|it| is_notified(user, it)), [true, false]);
+    user.execute(build_row_update(ids[2], Some(false), None)).unwrap();
+
+    let since = get_cursor(user);
+    user.set_blocked(stranger, true);
+    cluster.move_lease(user.key.cell);
+    assert_eq!(list_states(user, since), [Hidden; 2]);
+    assert_eq!(list_states(user, SyncPosition::Newest), [Active; 2]);
+    let list = ConversationRequest::ListConversationsInState {
+        state: Hidden,
+        position: SyncPosition::Newest,
+        limit: 1,
+        allow_unresolved: false,
+    };
+    assert!(
+        matches!(user.execute(list), Ok(Response::Conversations(it)) if it.items.len() == 1 && it.has_more)
+    );
+}
+
+#[test]
+fn hidden_conversation_returns_with_its_next_record_and_a_mute_expires() {
+    let cluster = create_cluster();
+    let (admin, member, id) = create_far_group(&cluster);
+    member.send_text(id, "first").unwrap();
+    let stream = member.subscribe(None);
+    let hiding = member.build_request(build_row_update(id, Some(true), None));
+    cluster.execute_request(&hiding).unwrap();
+    assert_eq!(list_states(member, SyncPosition::Newest), []);
+    assert_eq!(stream.take_events()[0].body, EventBody::Settings { conversation_id: id });
+
+    admin.send_text(id, "second").unwrap();
+    let muted_until = Some(cluster.get_time().wall + 10 * DELIVERY_TIME);
+    cluster.advance_time(DELIVERY_TIME);
+    member.execute(build_row_update(id, None, muted_until)).unwrap();
+    cluster.move_lease(member.key.cell);
+    cluster.execute_request(&hiding).unwrap();
+    assert_eq!(list_states(member, SyncPosition::Newest), [Active]);
+    assert_eq!(member.get_conversation(id).unwrap().status.muted_until, muted_until);
+    assert!(!is_notified(member, id));
+    cluster.advance_time(10 * DELIVERY_TIME);
+    assert!(is_notified(member, id));
+}
+
+#[test]
+fn only_followed_accounts_reach_an_account_that_says_so() {
+    let cluster = create_cluster();
+    let [user, stranger, _] = create_users(&cluster);
+    let conversations_from = Some(ContactPolicy::Following);
+    user.execute(AccountRequest::UpdateSettings { share_read_position: None, conversations_from })
+        .unwrap();
+    let conversation_id = stranger.create_conversation(&[], Some("Group")).unwrap();
+    let requests = [
+        ConversationRequest::CreateConversation { member_ids: vec![user.id], title: None },
+        ConversationRequest::CreateConversation {
+            member_ids: vec![user.id],
+            title: Some("1".into()),
+        },
+        ConversationRequest::AddMember { conversation_id, account_id: user.id, role: None },
+    ]
+    .map(|it| stranger.build_request(it));
+    for is_following in [false, true] {
+        user.execute(PostRequest::SetFollowing { account_id: stranger.id, is_following }).unwrap();
+        for request in &requests {
+            assert_eq!(cluster.execute_request(request).unwrap_err().code, ErrorCode::Blocked);
+        }
+    }
+    assert_eq!(list_states(user, SyncPosition::Newest), []);
+    requests.into_iter().for_each(|it| drop(stranger.execute(it.operation).unwrap()));
+    assert_eq!(list_states(user, SyncPosition::Newest), [Active; 3]);
+}
+
+#[test]
+fn suspended_or_deleted_account_gains_no_membership_or_role() {
+    let cluster = create_cluster();
+    let [admin, suspended, deleted] = create_users(&cluster);
+    let ids =
+        [&[suspended][..], &[]].map(|it| admin.create_conversation(it, Some("Group")).unwrap());
+    set_suspended(suspended, true);
+    deleted.delete_account(PASSWORD).unwrap();
+    let add_member = |conversation_id, it: TestUser, role| {
+        admin.execute(ConversationRequest::AddMember { conversation_id, account_id: it.id, role })
+    };
+    for account in [suspended, deleted] {
+        assert_eq!(admin.create_conversation(&[account], Some("New")), Err(ErrorCode::NotFound));
+        assert_eq!(add_member(ids[1], account, None), Err(ErrorCode::NotFound));
+        assert_eq!(add_member(ids[0], account, Some(Role::Admin)), Err(ErrorCode::NotFound));
+    }
+    assert_eq!(add_member(ids[0], suspended, Some(Role::Member)), Ok(Response::Done));
+}
+
+#[test]
+fn no_text_of_a_blocked_member_reaches_its_blocker() {
+    let cluster = create_cluster();
+    let [blocker, blocked, other] = create_users(&cluster);
+    let conversation_id = blocked.create_conversation(&[blocker, other], Some("Group")).unwrap();
+    let direct_id = blocker.create_conversation(&[blocked], None).unwrap();
+    blocked.send_text(direct_id, "earlier").unwrap();
+    blocker.send_text(conversation_id, "first").unwrap();
+    blocker.set_blocked(blocked, true);
+    let (stream, text) = (blocker.subscribe(None), || String::from("abuse"));
+    blocked
+        .execute(AccountRequest::UpdateProfile { display_name: Some(text()), bio: Some(text()) })
+        .unwrap();
+    blocked.send_text(conversation_id, "abuse").unwrap();
+    blocked
+        .execute(ConversationRequest::EditMessage { conversation_id, sequence: 2, text: text() })
+        .unwrap();
+    blocked
+        .execute(ConversationRequest::SetReaction {
+            conversation_id,
+            sequence: 1,
+            emoji: Some("💩".into()),
+        })
+        .unwrap();
+    assert_eq!(
+        blocked.execute(ConversationRequest::SetTitle { conversation_id, title: text() }),
+        Err(ErrorCode::Blocked)
+    );
+    let post_id = create_post(other, "post", None);
+    create_post(blocked, "abuse", Some(post_id));
+    cluster.advance_time(10 * DELIVERY_TIME);
+
+    let reads: [zimra_protocol::api::Operation; _] = [
+        ConversationRequest::ListMessages {
+            conversation_id,
+            range: MessageRange::Newest,
+            limit: 20,
+        }
+        .into(),
+        ConversationRequest::GetConversation { conversation_id }.into(),
+        ConversationRequest::ListConversations {
+            position: SyncPosition::Newest,
+            limit: 20,
+            allow_unresolved: false,
+        }
+        .into(),
+        AccountRequest::GetProfile { account_id: Some(blocked.id) }.into(),
+        AccountRequest::LookUpHandle { handle: "bashir".into() }.into(),
+    ];
+    let has_text = |text: String| text.contains("abuse") || text.contains('💩');
+    for read in reads {
+        let replies = [blocker, other].map(|it| format!("{:?}", it.execute(read.clone()).unwrap()));
+        assert_eq!(replies.map(has_text), [false, true], "{read:?}");
+    }
+    assert!(!has_text(format!(
+        "{:?}",
+        blocker.execute(PostRequest::ListBlocks { page: PAGE }).unwrap()
+    )));
+    assert_eq!([blocker, other].map(|it| list_replies(it, post_id).unwrap().len()), [0, 1]);
+    let messages = select_messages(&stream.take_events());
+    assert_eq!(list_sequences(&messages), [2, 3, 4]);
+    assert!(messages.iter().all(Message::is_withheld) && !has_text(format!("{messages:?}")));
+    assert_eq!(blocker.list_history(direct_id)[0].content, MessageContent::Text("earlier".into()));
+
+    let since = get_cursor(blocker);
+    blocker.set_blocked(blocked, false);
+    assert_eq!(blocker.list_history(conversation_id)[1].content, MessageContent::Text(text()));
+    let row = blocker.list_conversations(since, 20).items.remove(0);
+    assert!(matches!(row.kind, ConversationKind::Direct { peer } if peer.display_name == "abuse"));
+}
+
+#[test]
+fn blocked_account_reads_no_post_and_leaves_its_blockers_threads() {
+    let cluster = create_cluster();
+    let [blocker, blocked, other] = create_users(&cluster);
+    let post_id = create_post(blocker, "post", None);
+    create_post(blocked, "reply", Some(post_id));
+    let other_id = create_post(other, "post", None);
+    create_post(blocker, "reply", Some(other_id));
+    blocker.set_blocked(blocked, true);
+    for read in [
+        PostRequest::GetPost { post_id },
+        PostRequest::ListReplies { post_id, page: PAGE },
+        PostRequest::ListPosts { account_id: Some(blocker.id), page: PAGE },
+    ] {
+        assert_eq!(blocked.execute(read), Err(ErrorCode::NotFound));
+    }
+    assert_eq!(list_replies(blocked, other_id), Ok(vec![]));
+    assert_eq!(list_replies(other, post_id), Ok(vec![]));
+    blocker.set_blocked(blocked, false);
+    assert_eq!(list_replies(other, post_id).unwrap(), ["reply"]);
+}
+
+#[test]
+fn author_removes_a_reply_of_any_age_for_good() {
+    for age_s in [0, 48 * 3600] {
+        let cluster = create_cluster();
+        let [author, replier, other] = create_users(&cluster);
+        let post_id = create_post(author, "post", None);
+        let reply = replier.build_request(PostRequest::CreatePost {
+            text: "abuse".into(),
+            reply_to: Some(post_id),
+            attachments: Vec::new(),
+        });
+        let Ok(Response::Post(post, _)) = cluster.execute_request(&reply) else {
+            panic!("expected a post")
+        };
+        create_post(other, "kept", Some(post_id));
+        (0..age_s / 900).for_each(|_| cluster.advance_time(900 * DELIVERY_TIME));
+        let removal =
+            PostRequest::RemoveReply { post_id, reply_id: post.decode().unwrap().post_id };
+        assert_eq!(other.execute(removal.clone()), Err(ErrorCode::Forbidden));
+        assert_eq!(
+            author.execute(PostRequest::RemoveReply { post_id, reply_id: post_id }),
+            Err(ErrorCode::NotFound)
+        );
+        for _ in 0..2 {
+            assert_eq!(author.execute(removal.clone()), Ok(Response::Done));
+            cluster.execute_request(&reply).unwrap();
+            assert_eq!(list_replies(other, post_id).unwrap(), ["kept"]);
+            (0..age_s / 900).for_each(|_| cluster.advance_time(900 * DELIVERY_TIME));
+        }
+    }
+}
+
+#[test]
+fn admin_deletes_a_members_message_and_each_repeat_keeps_its_result() {
+    let cluster = create_cluster();
+    let (admin, member, conversation_id) = create_far_group(&cluster);
+    let [accepted, refused] = [(admin, member), (member, admin)].map(|(caller, sender)| {
+        let sequence = sender.send_text(conversation_id, "text").unwrap().sequence;
+        caller.build_request(ConversationRequest::DeleteMessage { conversation_id, sequence })
+    });
+    for is_swapped in [false, true] {
+        for (it, role) in
+            [(member, Role::Admin), (admin, Role::Member)].into_iter().filter(|_| is_swapped)
+        {
+            admin
+                .execute(ConversationRequest::AddMember {
+                    conversation_id,
+                    account_id: it.id,
+                    role: Some(role),
+                })
+                .unwrap();
+        }
+        assert_eq!(cluster.execute_request(&accepted), Ok(Response::Done));
+        assert_eq!(cluster.execute_request(&refused).unwrap_err().code, ErrorCode::Forbidden);
+    }
+    let history = member.list_history(conversation_id);
+    assert_eq!(
+        [&history[0].content, &history[1].content],
+        [&MessageContent::Deleted, &MessageContent::Text("text".into())]
+    );
+}

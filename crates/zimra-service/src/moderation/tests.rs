@@ -1,0 +1,149 @@
+//! Reports, takedowns and exports.
+
+use std::time::Duration;
+
+use zimra_protocol::ErrorCode;
+use zimra_protocol::admin::AccountSelector;
+use zimra_protocol::api::{
+    AccountRequest, ConversationRequest, ExportPage, MessageContent, MessageRange, PostRequest,
+    Request, Response,
+};
+use zimra_protocol::limits::{EXPORT_PAGE_ITEMS, MAX_DAILY_REPORTS, REPORT_RETENTION};
+use zimra_protocol::moderation::{
+    Act, ActKind, ModerationRequest, ModerationResponse, OpenReport, ReportReason, Target,
+};
+use zimra_social::AdvanceClock;
+use zimra_social::streams::StreamKey;
+
+use crate::testing::TestCluster;
+use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser};
+
+fn create_users(cluster: &TestCluster) -> [TestUser<'_>; 2] {
+    [("amara", LAGOS), ("bashir", DHAKA)]
+        .map(|(handle, home)| TestUser::sign_up(cluster, handle, home))
+}
+
+fn send_request(cluster: &TestCluster, request: ModerationRequest) -> ModerationResponse {
+    cluster.block_on(cluster.get_access_service().moderate(request)).unwrap()
+}
+
+fn perform_act(cluster: &TestCluster, kind: ActKind, target: Target<AccountSelector>) {
+    let act = Act { kind, target, operator: "ngozi".into(), reason: String::new() };
+    let key = cluster.get_access_service().generate_random_bytes();
+    send_request(cluster, ModerationRequest::Perform { act, key });
+}
+
+fn build_report(user: TestUser, target: Target) -> Request {
+    user.build_request(AccountRequest::Report {
+        target,
+        reason: ReportReason::Harassment,
+        comment: String::new(),
+    })
+}
+
+fn list_reports(user: TestUser) -> Vec<OpenReport> {
+    match send_request(
+        user.cluster,
+        ModerationRequest::ListReports { cell: user.key.cell, after: 0 },
+    ) {
+        ModerationResponse::Reports(reports) => reports,
+        response => panic!("expected reports, got {response:?}"),
+    }
+}
+
+#[test]
+fn evidence_outlives_a_block_and_the_deletion_of_both_accounts() {
+    let cluster = TestCluster::new();
+    let [user, sender] = create_users(&cluster);
+    let conversation_id = sender.create_conversation(&[user], Some("Group")).unwrap();
+    sender.send_text(conversation_id, "original").unwrap();
+    sender
+        .execute(ConversationRequest::EditMessage {
+            conversation_id,
+            sequence: 1,
+            text: "edit".into(),
+        })
+        .unwrap();
+    user.execute(PostRequest::SetBlocked { account_id: sender.id, is_blocked: true }).unwrap();
+    let report = build_report(user, Target::Message(conversation_id, 1));
+    cluster.execute_request(&report).unwrap();
+    cluster.execute_request(&build_report(user, Target::Account(sender.id))).unwrap();
+
+    perform_act(&cluster, ActKind::Delete, Target::Message(conversation_id, 1));
+    let (history, _) = sender.list_page(conversation_id, MessageRange::Newest, 2).unwrap();
+    assert_eq!(
+        Vec::from_iter(history.into_iter().map(|it| it.content)),
+        [MessageContent::Deleted, MessageContent::DeletedAnnotation]
+    );
+    user.archive_results();
+    cluster.move_lease(user.key.cell);
+    assert_eq!(cluster.execute_request(&report), Ok(Response::Done));
+    assert_eq!(user.execute(report.operation), Err(ErrorCode::NotFound));
+    user.delete_account(PASSWORD).unwrap();
+    perform_act(&cluster, ActKind::Delete, Target::Account(AccountSelector::Id(sender.id)));
+    cluster.advance_time(Duration::from_secs(3000));
+
+    let reports = list_reports(user);
+    let texts = Vec::from_iter(reports.iter().map(|it| it.report.clone().unwrap().texts));
+    assert_eq!(texts, [&["original", "edit"][..], &["bashir", "bashir", ""]]);
+    perform_act(&cluster, ActKind::Resolve, Target::Report(reports[0].id));
+    assert_eq!(list_reports(user), reports[1..]);
+    let (holder, cell) = (cluster.get_holder(user.key.cell), user.key.cell);
+    let expiry = cluster.get_state(cell).clock.get_time() + REPORT_RETENTION;
+    cluster.block_on(holder.propose_command(cell, AdvanceClock(expiry))).unwrap();
+    assert_eq!(list_reports(user), []);
+    let records = cluster.block_on(holder.read_records(StreamKey::Reports(cell), 1..=2)).unwrap();
+    assert_eq!(Vec::from_iter(records.iter().map(|it| it.1.get_payload())), [None; 2]);
+}
+
+#[test]
+fn limit_on_reports_survives_a_handoff() {
+    let cluster = TestCluster::new();
+    let [user, other] = create_users(&cluster);
+    let send_report = || user.execute(build_report(user, Target::Account(other.id)).operation);
+    (0..MAX_DAILY_REPORTS).for_each(|_| drop(send_report().unwrap()));
+    cluster.move_lease(user.key.cell);
+    assert_eq!(send_report(), Err(ErrorCode::RateLimited));
+    (0..2).for_each(|_| cluster.advance_time(Duration::from_secs(3000)));
+    assert_eq!(send_report(), Ok(Response::Done));
+}
+
+#[test]
+fn export_has_each_own_post_and_message_once_and_no_text_of_others() {
+    let cluster = TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
+    let [user, other] = create_users(&cluster);
+    user.execute(PostRequest::SetFollowing { account_id: other.id, is_following: true }).unwrap();
+    let ids = [None, Some("Group")].map(|title| other.create_conversation(&[user], title).unwrap());
+    let texts = Vec::from_iter((0..EXPORT_PAGE_ITEMS + 1).map(|number| number.to_string()));
+    for text in &texts {
+        user.execute(PostRequest::CreatePost {
+            text: text.clone(),
+            reply_to: None,
+            attachments: Vec::new(),
+        })
+        .unwrap();
+        user.send_text(ids[0], text).unwrap();
+        other.send_text(ids[0], "foreign").unwrap();
+    }
+    user.execute(ConversationRequest::UpdateRow {
+        conversation_id: ids[1],
+        is_hidden: Some(true),
+        muted_until: None,
+    })
+    .unwrap();
+
+    let mut pages = Vec::<ExportPage>::new();
+    while let Some(cursor) = pages.last().map_or(Some(None), |it| it.next_cursor.map(Some)) {
+        cluster.move_lease(user.key.cell);
+        let Ok(Response::Export(page)) = user.execute(AccountRequest::Export { cursor }) else {
+            panic!("expected a page at {cursor:?}")
+        };
+        pages.push(*page);
+    }
+    assert!(pages.iter().flat_map(|it| &it.posts).map(|it| &it.text).eq(texts.iter().rev()));
+    let contents = pages.iter().flat_map(|it| &it.messages).map(|it| it.content.clone());
+    assert!(contents.eq(texts.into_iter().map(MessageContent::Text)));
+    assert_eq!(pages.iter().filter(|it| it.conversation.is_some()).count(), 2);
+    assert_eq!(pages[1].following[0].account_id, other.id);
+    assert!(!format!("{pages:?}").contains("foreign"));
+}

@@ -1,0 +1,77 @@
+//! Lets a post's author remove a reply from its list.
+
+use zimra_protocol::api::Response;
+use zimra_protocol::{Error, ErrorCode, PostId, PostKey, Timestamp};
+use zimra_social::publishing::{RemoveReplyLink, ReplyLink};
+use zimra_social::streams::StreamKey;
+
+use super::posts::decrypt_post;
+use crate::Service;
+use crate::records::KeyLookup;
+use crate::writes::{Caller, WriteId, WriteOperation};
+
+/// Asks for the time at which a post of the called cell was created, even if it is deleted or hidden.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct ReadPostTime(PostKey);
+
+pub(super) async fn read_post_time(
+    service: &Service,
+    &ReadPostTime(post): &ReadPostTime,
+) -> Result<Option<Timestamp>, Error> {
+    let record = service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
+    Ok(record.map(|it| it.created_at))
+}
+
+pub(super) struct ReplyRemoval {
+    parent: PostKey,
+    reply: PostKey,
+}
+
+impl<'a> WriteOperation<'a> for ReplyRemoval {
+    type Input = (PostId, PostId);
+    type Identity = WriteId;
+
+    fn prepare_write(
+        caller: Caller<'a>,
+        (post_id, reply_id): Self::Input,
+    ) -> Result<(Self, WriteId), Error> {
+        let (parent, reply) =
+            (decrypt_post(caller.service, post_id)?, decrypt_post(caller.service, reply_id)?);
+        if parent.author != caller.account {
+            return Err(Error::new(
+                ErrorCode::Forbidden,
+                "only a post's author may remove its replies",
+            ));
+        }
+        Ok((Self { parent, reply }, WriteId::from_request(caller)))
+    }
+
+    async fn apply_write(
+        self,
+        Caller { service, .. }: Caller<'a>,
+        id: WriteId,
+    ) -> Result<Response, Error> {
+        let Self { parent, reply } = self;
+        let create_error =
+            || Error::new(ErrorCode::NotFound, "the post has no such reply").with_field("reply_id");
+        // The key of the link has that time.
+        let created_at = service.call_cell(reply.author.cell, ReadPostTime(reply)).await?;
+        let link = ReplyLink { parent, reply, created_at: created_at.ok_or_else(create_error)? };
+        if service
+            .host
+            .read_cell(parent.author.cell)?
+            .publishing
+            .pending_reply_links
+            .contains_key(&link)
+        {
+            super::notices::append_reply_link(service, link).await?;
+        }
+        match service.look_up_key(StreamKey::Replies(parent), &link.to_record()).await? {
+            KeyLookup::Found(sequence, _) => service
+                .propose_write(&id, RemoveReplyLink(parent, sequence))
+                .await
+                .map(|_| Response::Done),
+            KeyLookup::AbsentThrough(_) => Err(create_error()),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Which conversations are requests, hidden or muted, and who may start one.
+//!
+//! A row's state follows from what its cell stores anyway, and from the settings that its owner has
+//! changed. So a notice tests nothing, and an account with the defaults has no entry here.
+
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::{ContactPolicy, ConversationState, RowStatus};
+use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
+
+use super::row::{Row, RowKey};
+use super::unread::RowId;
+use super::{ChangeKind, SetReadSharing, create_not_found_error};
+use crate::accounts::WriteFingerprint;
+use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Effects, Rules, Table};
+
+/// Changes the given settings of a row, in its owner's home cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateRow {
+    /// The account.
+    pub index: u32,
+    /// The conversation.
+    pub conversation: ConversationKey,
+    /// `true` hides the row until its next record. `false` shows it, and accepts a request.
+    pub is_hidden: Option<bool>,
+    /// A time up to `now` unmutes the row.
+    pub muted_until: Option<Timestamp>,
+    /// Identifies a repeat.
+    pub write: Option<WriteFingerprint>,
+    /// The holder's time.
+    pub now: Timestamp,
+}
+
+/// A [`SetReadSharing`] that also sets who may start a conversation with the account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetContactPolicy(pub SetReadSharing, pub ContactPolicy);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Choices {
+    /// The row is hidden while this is its last record.
+    hidden_sequence: Option<u64>,
+    muted_until: Option<Timestamp>,
+}
+
+/// The settings of one cell's accounts that differ from the defaults.
+#[derive(Default)]
+pub struct RowSettings {
+    rows: Table<RowId, Choices>,
+    policies: Table<u32, ContactPolicy>,
+}
+
+checkpoint_fields!(RowSettings { rows, policies });
+
+impl RowSettings {
+    /// Returns who may start a conversation with the account `index`.
+    pub fn get_policy(&self, index: u32) -> ContactPolicy {
+        self.policies.get(&index).copied().unwrap_or_default()
+    }
+}
+
+/// Returns the account that has started the conversation of a request.
+fn get_initiator(key: RowKey) -> AccountKey {
+    match key {
+        RowKey::Direct { peer } => peer,
+        RowKey::Group { creator, .. } => creator,
+    }
+}
+
+/// Returns `false` only if no row of the account `index` is hidden.
+pub fn may_have_hidden_rows(state: &CellState, index: u32) -> bool {
+    let mut rows = state.messaging.row_settings.rows.range((index, RowKey::FIRST)..);
+    rows.next().is_some_and(|(row_id, _)| row_id.0 == index)
+        || state.publishing.blocks.list_blocked(index).next().is_some()
+}
+
+/// Returns a function from a row of the account `index` to its status at the wall time `now`.
+pub fn build_status_finder(
+    state: &CellState,
+    index: u32,
+    now: Timestamp,
+) -> impl Fn(&Row) -> RowStatus {
+    let settings = &state.messaging.row_settings;
+    let followed = LazyCell::new(move || {
+        BTreeSet::from_iter(
+            state.publishing.feeds.get_feed(index).list_active_sources().map(|it| it.1.author),
+        )
+    });
+    move |row| {
+        let (row_id, initiator) = ((index, row.key), get_initiator(row.key));
+        let choices = settings.rows.get(&row_id).copied().unwrap_or_default();
+        let row_state = if choices.hidden_sequence >= Some(row.progress.last_sequence) {
+            ConversationState::Hidden
+        } else if !state.messaging.inboxes.unused_rows.contains_key(&row_id) {
+            ConversationState::Active
+        } else if state.publishing.is_blocking(index, initiator) {
+            ConversationState::Hidden
+        } else if settings.get_policy(index) == ContactPolicy::Everyone
+            || followed.contains(&initiator)
+        {
+            ConversationState::Active
+        } else {
+            ConversationState::Request
+        };
+        RowStatus { state: row_state, muted_until: choices.muted_until.filter(|&it| it > now) }
+    }
+}
+
+/// Returns whether a new message in `conversation` may interrupt `owner` at the wall time `now`: its
+/// row is active and not muted.
+pub fn should_notify(
+    state: &CellState,
+    owner: AccountKey,
+    conversation: ConversationKey,
+    now: Timestamp,
+) -> bool {
+    let row = state.messaging.inboxes.get_row(owner, conversation);
+    row.is_some_and(|row| build_status_finder(state, owner.index, now)(row) == RowStatus::default())
+}
+
+pub(super) fn update_row(
+    state: &mut CellState,
+    command: &UpdateRow,
+    effects: &mut Effects,
+) -> Result<(), Error> {
+    let UpdateRow { index, conversation, is_hidden, muted_until, write, now } = *command;
+    if state.accounts.is_repeated_write(index, write)? {
+        return Ok(());
+    }
+    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
+    let row = *inboxes.get_row(owner, conversation).ok_or_else(create_not_found_error)?;
+    state.accounts.record_write(index, write, now, state.clock);
+    let (rows, last_sequence) =
+        (&mut state.messaging.row_settings.rows, row.progress.last_sequence);
+    let previous = rows.get(&(index, row.key)).copied().unwrap_or_default();
+    let was_hidden = previous.hidden_sequence >= Some(last_sequence);
+    let choices = Choices {
+        hidden_sequence: is_hidden.unwrap_or(was_hidden).then_some(last_sequence),
+        muted_until: muted_until.or(previous.muted_until).filter(|&it| it > now),
+    };
+    match choices == Choices::default() {
+        true => rows.remove(&(index, row.key)),
+        false => rows.insert((index, row.key), choices),
+    };
+    if is_hidden == Some(false) {
+        inboxes.mark_row_used(owner, conversation);
+    }
+    inboxes.log_row_change(owner, conversation, (ChangeKind::Settings, 0), effects);
+    Ok(())
+}
+
+pub(super) fn set_contact_policy(
+    state: &mut CellState,
+    SetContactPolicy(sharing, policy): &SetContactPolicy,
+) -> Result<(), Error> {
+    if !state.accounts.is_repeated_write(sharing.index, sharing.write)? {
+        let policies = &mut state.messaging.row_settings.policies;
+        match *policy == ContactPolicy::default() {
+            true => policies.remove(&sharing.index),
+            false => policies.insert(sharing.index, *policy),
+        };
+    }
+    super::positions::set_read_sharing(state, sharing)
+}
+
+/// Makes `since` deliver the rows that `other` has started with the account `index`. The start or end
+/// of a block between the two changes their state, and the name of a peer.
+pub(crate) fn handle_block_changed(
+    state: &mut CellState,
+    index: u32,
+    other: AccountKey,
+    is_own_block: bool,
+    effects: &mut Effects,
+) {
+    if state.clock.get_rules() < Rules::V0_6 {
+        return;
+    }
+    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
+    let [first, last] =
+        [0, u32::MAX].map(|number| (index, RowKey::Group { creator: other, number }));
+    let requests = inboxes.unused_rows.range(first..=last).map(|(&(_, key), ())| key);
+    for key in Vec::from_iter(requests.chain([RowKey::Direct { peer: other }])) {
+        // Only the blocker's requests change their state.
+        let has_new_state = is_own_block && inboxes.unused_rows.contains_key(&(index, key));
+        let kind = if has_new_state { ChangeKind::Settings } else { ChangeKind::RowChanged };
+        inboxes.log_row_change(owner, key.to_conversation(owner), (kind, 0), effects);
+    }
+}

@@ -1,0 +1,69 @@
+// Creating a recovery code, and replacing a forgotten password with one.
+
+import {callApi, generateKey} from "../api.js";
+import {createElement} from "../dom.js";
+import {replaceCredentials, setCodeReminder} from "../session.js";
+import {
+	renderButton,
+	renderField,
+	renderForm,
+	renderHeader,
+	renderPasswordField,
+	renderScrollArea,
+	renderSubmitButton,
+} from "./components.js";
+
+/** @type {View} */
+export function renderCodeCreation() {
+	const form = renderForm(
+		"stack",
+		async fields => {
+			const {recovery_code} = await callApi("POST", "/accounts/me/recovery-codes", fields);
+			form.replaceChildren(...renderCode(recovery_code));
+			setCodeReminder();
+		},
+		createElement("p", {}, "A recovery code lets you sign in if you forget your password."),
+		createElement("small", {}, "A new code replaces the last one."),
+		renderPasswordField("Password", "password", "current-password"),
+		renderSubmitButton("Create code"),
+		renderButton("Stop reminding me", "link", () => (setCodeReminder(), location.assign("#/feed"))),
+	);
+	return [renderHeader("Recovery code", {backUrl: "#/settings"}), renderScrollArea(form)];
+}
+
+export function renderRecovery() {
+	/** @type {{json: string, key: string} | undefined} A repeat needs the key that used the code. */
+	let attempt;
+	const form = renderForm(
+		"stack sign-in",
+		async fields => {
+			const body = {...fields, handle: fields.handle.trim().replace(/^@/, "")};
+			const json = JSON.stringify(body);
+			if (attempt?.json !== json) attempt = {json, key: generateKey()};
+			const request = callApi("POST", "/recoveries", body, attempt);
+			const {recovery_code, ...credentials} = await request.catch(error => {
+				if (error.code === "suspended") attempt = undefined;
+				throw error;
+			});
+			const button = renderButton("Continue", "primary", () => replaceCredentials(credentials));
+			const notice = createElement("p", {}, "Your password is changed. This is your new code.");
+			form.replaceChildren(notice, ...renderCode(recovery_code), button);
+		},
+		createElement("h1", {}, "Recover your account"),
+		createElement("p", {}, "Enter the code that you saved, or ask the operator for one."),
+		renderField("Handle", {name: "handle", required: true, autocapitalize: "none"}),
+		renderField("Recovery code", {name: "recovery_code", required: true, autocapitalize: "none"}),
+		renderPasswordField("New password", "password", "new-password"),
+		renderSubmitButton("Set password"),
+		renderButton("Cancel", "link", () => location.reload()),
+	);
+	return form;
+}
+
+/** @param {string} code */
+function renderCode(code) {
+	return [
+		createElement("code", {}, code),
+		createElement("p", {}, "Write it down now. It works once, and until your password changes."),
+	];
+}

@@ -1,0 +1,31 @@
+# Ending harassment with a block
+
+**Problem.** A stranger put an account into 40 groups in a second, and their titles stayed in its list after it left. A blocked account read its blocker's new
+profile and posts, and reached the blocker through its display name, a shared group, and a group's title.
+
+## The state of a row
+
+| Option | State | Cost of a notice | Verdict |
+|---|---|---|---|
+| A byte in each row, set when a notice creates it | 1 byte a row, and a new format of every inbox | A search of the follows | Not built |
+| **Derive it when a list is read** | Only what a user has changed | None | Chosen |
+
+The cell already marks the rows that their owner has never used, for eviction. A request is such a row whose initiator the owner does not follow, so one block hides all of
+a stranger's requests without a write for each. A hidden row stores its last sequence number, so its next record shows it again with no work on the path of a send. The costs: a group's
+initiator is its creator, not the member who added the owner, and a follow changes a state without `since` reporting it.
+
+## A shared group
+
+[An earlier decision](block-in-a-shared-group.md) delivered a blocked member's messages, because hiding a record leaves a gap, and refusing it lets one member silence all. Withholding
+only its content does neither. It is a filter on the reply, so an unblock restores the text, and caches stay shared. It works in one direction: otherwise a member could hide its messages from the admins by blocking them.
+
+A title has no sender in a list, and storing one would change the previews. So any member's block of an admin refuses that admin's titles. The admin can remove the member.
+
+## A profile across a block
+
+I planned 404. But an account could then block its target first, and the target would have no profile from which to block or report it. Both now see the handle and the counts.
+
+## New members
+
+Only an account's own cell knows its suspension and its setting, so a new conversation or addition now costs one more round trip to the members' cells. I did not measure that. It skips an unreachable cell,
+because a group must not wait for one.
