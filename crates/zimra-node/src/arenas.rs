@@ -1,8 +1,10 @@
 //! Gives the allocator's caches and arenas to the threads that gain from them.
 //!
 //! Each arena keeps partly used slabs of every size, and each thread cache keeps free blocks. So a light
-//! satellite has one arena, and only threads that run turns have a cache. See journal/allocator-overhead.md.
+//! satellite has one arena, and only threads that run turns, or free what those allocate, have a cache.
+//! See journal/allocator-overhead.md.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -11,8 +13,14 @@ use tikv_jemalloc_ctl::{Access, AsName};
 /// The threads that a busy satellite adds take these arenas in turn.
 const ADDED_ARENA_COUNT: usize = 4;
 
-/// Gives the calling thread a cache of free blocks.
+/// Gives the calling thread a cache of free blocks, unless it has one.
 pub fn enable_thread_cache() {
+    thread_local! {
+        static HAS_CACHE: Cell<bool> = const { Cell::new(false) };
+    }
+    if HAS_CACHE.replace(true) {
+        return;
+    }
     let result = "thread.tcache.enabled\0".name().write(true);
     _ = result.inspect_err(|error| tracing::warn!(%error, "cannot enable the allocator's cache"));
 }

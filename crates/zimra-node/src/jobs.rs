@@ -44,6 +44,7 @@ impl JobPools {
     pub(crate) fn run_task(&self, pool: JobPool, task: impl FnOnce() + Send + 'static) {
         let part =
             if pool == JobPool::Archive { MemoryPart::Archive } else { MemoryPart::Unassigned };
+        let needs_cache = pool == JobPool::Cleanup;
         let pool = match pool {
             JobPool::PasswordHash => &self.password_hash,
             JobPool::Archive => &self.archive,
@@ -52,6 +53,7 @@ impl JobPools {
         if pool.push_task(Box::new(task)) {
             let (pool, lateness) = (pool.clone(), self.threads.lateness.clone());
             self.threads.spawn_finite_thread(pool.name, move || {
+                needs_cache.then(crate::enable_thread_cache);
                 let _scope = part.enter_scope();
                 pool.run_tasks(lateness.get_recorder())
             });

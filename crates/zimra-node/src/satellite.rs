@@ -124,6 +124,7 @@ impl Satellite {
                 (workers.clone(), is_disk_full.clone(), threads.clone());
             let progress = sync_progress.clone();
             move |event| {
+                crate::enable_thread_cache();
                 dispatch_wal_event(event, layout, &workers, &progress, &is_disk_full, &threads)
             }
         })?;

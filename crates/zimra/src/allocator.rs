@@ -11,8 +11,8 @@ use zimra_node::TaggingAllocator;
 static ALLOCATOR: TaggingAllocator<Jemalloc> = TaggingAllocator(Jemalloc);
 
 /// jemalloc's options, as a C string. `_RJEM_MALLOC_CONF` in the environment overrides them.
-/// `zimra_node` adds arenas and enables caches. A sleeping thread keeps its cache, so that holds nothing larger than a future or a feed page, and
-/// half a slab of each size instead of two.
+/// `zimra_node` adds arenas and enables caches. A sleeping thread keeps its cache, so that holds
+/// nothing larger than a future or a feed page, and half a slab of each size instead of two.
 /// Each slab leaves 128 bytes of metadata behind for good, so record blocks get slabs of 8 pages.
 /// The last two options let small blocks use the reserve of `huge_pages.rs`.
 #[expect(unsafe_code, reason = "jemalloc declares this symbol as a weak `const char *`")]
