@@ -124,6 +124,14 @@ fn main() {
         checkpoint_bytes += chunk.len();
         state.load_chunk(&chunk).unwrap();
     }
+    let chunks = Vec::from_iter(previous.take_checkpoint());
+    let measure_load = |_| {
+        let (mut copy, start) = (CellState::from_cell(CELL), cpu_time::ThreadTime::now());
+        chunks.iter().for_each(|chunk| copy.load_chunk(chunk).unwrap());
+        start.elapsed() / ACCOUNT_COUNT
+    };
+    let load_time = (0..100).map(measure_load).min().unwrap();
+    println!("{:<24}{:>6} ns an account", "fastest load", load_time.as_nanos());
     println!("{:<24}{:>6} B an account", "checkpoint", checkpoint_bytes / ACCOUNT_COUNT as usize);
     send_messages(&mut state, 2 * ACCOUNT_COUNT);
     archive_records(&mut state);
