@@ -74,9 +74,14 @@ impl Feeds {
 
     /// Returns the exact number of feeds that receive the posts of `author`.
     pub(super) fn count_followers(&self, author: AccountKey) -> usize {
-        self.followers
-            .get_count(author)
-            .unwrap_or_else(|| self.list_exact_followers(author).count())
+        self.followers.get_count(author).unwrap_or_else(|| {
+            let candidates = Vec::from_iter(self.list_followers(author));
+            let count_batch = |batch: &[Follower]| {
+                self.prefetch_deliveries(|| batch.iter().copied());
+                batch.iter().filter(|&&it| get_author(&self.feeds, it) == author).count()
+            };
+            candidates.chunks(PREFETCH_BATCH_LENGTH).map(count_batch).sum()
+        })
     }
 
     pub(crate) fn set_index_gaps(&mut self, gaps: &[Range<u32>]) {
@@ -108,7 +113,7 @@ impl Feeds {
         }
         let backfill = feed.activate_source(author, (head, post_count), former_entries);
         let follows = [(author, Follower { index, slot: backfill.slot })];
-        self.followers.extend(follows.into_iter(), |follower| get_author(&self.feeds, follower));
+        self.followers.extend(&follows, |follower| get_author(&self.feeds, follower));
         if former_entries == FormerEntries::ReplaceAndRecord {
             histories.record_backfill(index, backfill);
         }
@@ -159,11 +164,9 @@ impl Feeds {
 
     /// Stores `feed` in place of the empty feed of the account `index`.
     pub(super) fn insert_feed(&mut self, index: u32, mut feed: Feed) {
-        feed.restore_removal_count();
+        let follows = feed.restore_sources(index);
         *self.feeds.get_or_default(index) = feed;
-        let sources = self.feeds.get(index).expect("index was inserted").list_active_sources();
-        let follows = sources.map(|(slot, source)| (source.author, Follower { index, slot }));
-        self.followers.extend(follows, |follower| get_author(&self.feeds, follower));
+        self.followers.extend(&follows, |follower| get_author(&self.feeds, follower));
     }
 }
 

@@ -12,17 +12,22 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::AccountKey;
 use zimra_protocol::hash::GOLDEN_RATIO_MULTIPLIER;
 
-use crate::prefetch::{PrefetchBatch, prefetch_range, prefetch_value, prefetch_values};
+use crate::prefetch::{prefetch_range, prefetch_value, prefetch_values};
 use crate::table::reserve_size_class;
 
 const MEAN_BUCKET_LENGTH: usize = 96;
 /// Bounds what a damaged checkpoint can allocate.
 const MAX_INITIAL_BUCKETS: usize = 1 << 19;
-/// The followers in a longer bucket are counted as they change, so that a count reads no feed.
-const MAX_UNCOUNTED_BUCKET_LENGTH: usize = 512;
+/// The followers in a longer bucket are counted as they change, so that a count reads no feed. The first
+/// count reads a feed for each edge, on every new replica, and most replicas would never use it.
+const MAX_UNCOUNTED_BUCKET_LENGTH: usize = 8192;
 const FINGERPRINT_BITS: u32 = 10;
-const MIN_SLOT_BITS: u8 = 8;
+/// Nearly every bucket gets a slot of over 8 bits, and a wider edge copies the bucket.
+const MIN_SLOT_BITS: u8 = 10;
 const MIN_EDGE_BYTES: u8 = 4;
+/// An index of more edges usually has account indexes that do not fit in `MIN_EDGE_BYTES`.
+const MAX_NARROW_EDGE_COUNT: usize = 400_000;
+const BATCH_LENGTH: usize = 64;
 const WORD_BYTES: usize = size_of::<u64>();
 
 /// An account of this cell that follows an author.
@@ -150,7 +155,8 @@ impl FollowerIndex {
     /// Returns an index that takes `edge_count` follows without splitting a bucket.
     pub(super) fn with_capacity(edge_count: usize) -> Self {
         let bucket_count = (edge_count / MEAN_BUCKET_LENGTH + 1).min(MAX_INITIAL_BUCKETS);
-        let buckets = vec![Bucket::EMPTY; bucket_count];
+        let edge_bytes = MIN_EDGE_BYTES + u8::from(edge_count > MAX_NARROW_EDGE_COUNT);
+        let buckets = vec![Bucket { edge_bytes, ..Bucket::EMPTY }; bucket_count];
         Self { buckets, edge_count: 0, counts: FxHashMap::default() }
     }
 
@@ -161,25 +167,21 @@ impl FollowerIndex {
     /// Inserts `follows`, with the cache misses of each batch overlapping.
     pub(super) fn extend(
         &mut self,
-        mut follows: impl Iterator<Item = (AccountKey, Follower)>,
+        follows: &[(AccountKey, Follower)],
         get_author: impl GetAuthor,
     ) {
-        let mut batch = PrefetchBatch::new();
-        loop {
-            batch.extend(follows.by_ref().take(batch.inline_size()).map(|(author, follower)| {
-                let index = select_bucket(author, self.buckets.len());
-                prefetch_value(&self.buckets[index]);
-                (index, author, follower)
-            }));
-            if batch.is_empty() {
-                return;
+        for batch in follows.chunks(BATCH_LENGTH) {
+            let mut indexes = [0; BATCH_LENGTH];
+            let indexes = &mut indexes[..batch.len()];
+            for offset in 0..batch.len() {
+                indexes[offset] = select_bucket(batch[offset].0, self.buckets.len());
+                prefetch_value(&self.buckets[indexes[offset]]);
             }
-            for &(index, ..) in &batch {
+            for &index in &*indexes {
                 prefetch_range(self.buckets[index].bytes.as_ptr_range().end, WORD_BYTES);
             }
-            self.edge_count += batch.len();
-            for (index, author, follower) in batch.drain(..) {
-                let bucket = &mut self.buckets[index];
+            for (offset, &(author, follower)) in batch.iter().enumerate() {
+                let bucket = &mut self.buckets[indexes[offset]];
                 bucket.push_edge(Edge::new(author, follower));
                 let max_bytes = MAX_UNCOUNTED_BUCKET_LENGTH * usize::from(bucket.edge_bytes);
                 if bucket.is_counted {
@@ -191,6 +193,7 @@ impl FollowerIndex {
                     }
                 }
             }
+            self.edge_count += batch.len();
             while self.edge_count > self.buckets.len() * MEAN_BUCKET_LENGTH {
                 self.split_bucket(get_author);
             }
@@ -287,8 +290,9 @@ mod tests {
         let (mut index, mut authors) = (FollowerIndex::default(), BTreeMap::new());
         let mut expected = BTreeMap::<_, BTreeSet<_>>::new();
         for step in 0..40_000 {
-            let cell = CellId((1 << CellId::BIT_COUNT) - random.random_range(1..10));
-            let index_count = if random.random_bool(0.3) { 1 } else { 1000 };
+            let (cell_count, index_count) =
+                if random.random_bool(0.6) { (2, 1) } else { (9, 1000) };
+            let cell = CellId((1 << CellId::BIT_COUNT) - random.random_range(1..=cell_count));
             let author = AccountKey { cell, index: random.random_range(0..index_count) };
             let followers = expected.entry(author).or_default();
             if random.random_bool(0.2)
@@ -303,7 +307,7 @@ mod tests {
                 slot: random.random::<u16>() >> 10_u32.saturating_sub(step / 3000),
             };
             if *authors.entry(follower).or_insert(author) == author && followers.insert(follower) {
-                index.extend([(author, follower)].into_iter(), |it| authors[&it]);
+                index.extend(&[(author, follower)], |it| authors[&it]);
             }
         }
         assert!(index.buckets.len() > 100 && index.buckets.iter().any(|it| it.is_counted));

@@ -34,7 +34,8 @@ impl<const N: usize> PackedRows<N> {
     #[inline(always)]
     fn unpack_row(&self, mut bits: u128) -> [u64; N] {
         let mut row = [0; N];
-        for (value, &width_bits) in row.iter_mut().zip(&self.widths_bits) {
+        for (column, value) in row.iter_mut().enumerate() {
+            let width_bits = self.widths_bits[column];
             *value = bits as u64 & create_mask(width_bits);
             bits >>= width_bits & MAX_WIDTH_BITS;
         }
@@ -179,14 +180,20 @@ impl<const N: usize> PackedRows<N> {
     }
 }
 
+#[inline(always)]
 fn sum_widths<const N: usize>(widths_bits: [u8; N]) -> usize {
-    widths_bits.into_iter().map(usize::from).sum()
+    let mut sum = 0;
+    for &width_bits in &widths_bits {
+        sum += usize::from(width_bits);
+    }
+    sum
 }
 
 fn compute_width_bits(value: u64) -> u8 {
     ((u64::BITS - value.leading_zeros()) as u8).min(MAX_WIDTH_BITS)
 }
 
+#[inline(always)]
 fn create_mask(width_bits: u8) -> u64 {
     (1 << width_bits) - 1
 }

@@ -4,9 +4,10 @@
 //! deactivates it. A cursor carries the number of those changes, which never falls. While it matches,
 //! nothing was removed. Otherwise the refresh names every hidden entry.
 
-use zimra_protocol::PostKey;
+use zimra_protocol::{AccountKey, PostKey};
 
 use super::{Feed, FollowHistory, Source};
+use crate::publishing::Follower;
 use crate::recovery::POST_NUMBER_BITS;
 
 /// What a forced recovery adds to a count. It is 2^29, a cursor's modulus, divided by the golden ratio.
@@ -42,10 +43,22 @@ impl Feed {
         posts.map(|(.., post)| post)
     }
 
-    /// Derives `removal_count` of a feed that was decoded or imported.
-    pub(in crate::publishing) fn restore_removal_count(&mut self) {
-        self.removal_count =
-            self.list_sources().map(|(_, it)| it.count_removals()).fold(0, u32::wrapping_add);
+    /// Derives `removal_count` of a feed that was decoded or imported, and in the same pass the follows
+    /// of its account, which has `index`.
+    pub(in crate::publishing) fn restore_sources(
+        &mut self,
+        index: u32,
+    ) -> Vec<(AccountKey, Follower)> {
+        let (mut follows, mut removal_count) = (Vec::with_capacity(self.sources.len()), 0_u32);
+        for slot in 0..self.sources.len().min(1 << u16::BITS) {
+            let source = Source::from_row(self.sources.get(slot));
+            removal_count = removal_count.wrapping_add(source.count_removals());
+            if source.is_active {
+                follows.push((source.author, Follower { index, slot: slot as u16 }));
+            }
+        }
+        self.removal_count = removal_count;
+        follows
     }
 
     pub(super) fn set_source(&mut self, slot: usize, source: Source) {
