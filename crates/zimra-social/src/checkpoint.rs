@@ -28,6 +28,11 @@ pub(crate) trait Section {
     /// Consumes one entry from the start of `input`.
     fn load_entry(&mut self, input: &mut &[u8]) -> Result<(), DecodeError>;
 
+    /// Like [`Self::load_entry`], but may also consume further entries with the section's `number`.
+    fn load_entries(&mut self, _number: u8, input: &mut &[u8]) -> Result<(), DecodeError> {
+        self.load_entry(input)
+    }
+
     /// Adds the type of the entries under `name`.
     #[cfg(test)]
     fn add_entry_type(&self, golden: &mut zimra_golden::Golden, name: &str);
@@ -165,7 +170,7 @@ pub(crate) fn load_chunk(state: &mut dyn Checkpoint, mut chunk: &[u8]) -> Result
         sections
             .get_mut(usize::from(number))
             .ok_or_else(|| DecodeError(format!("the checkpoint has unknown section {number}")))?
-            .load_entry(&mut chunk)?;
+            .load_entries(number, &mut chunk)?;
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zimra_protocol::codec::{self, DecodeError};
 
 use super::{COUNT_BYTES, Table, round_to_size_class};
@@ -251,6 +252,31 @@ where
         let start = *input;
         let (key, _): (K, V::View<'_>) = codec::decode_next(input)?;
         self.insert_entry(key, &start[..start.len() - input.len()], |_| true);
+        Ok(())
+    }
+
+    /// Allocates one chunk for a run of ascending keys, instead of growing it with each.
+    fn load_entries(&mut self, number: u8, input: &mut &[u8]) -> Result<(), DecodeError> {
+        let mut entries = SmallVec::<[&[u8]; FULL_CHUNK_LENGTH as usize]>::new();
+        let (mut first_key, mut size_bytes, mut next_input) = (None, 0, Some(*input));
+        while let Some(start) = next_input
+            && entries.len() < FULL_CHUNK_LENGTH as usize
+            && size_bytes < FULL_CHUNK_BYTES as usize
+        {
+            let mut remainder = start;
+            let (key, _): (K, V::View<'_>) = codec::decode_next(&mut remainder)?;
+            if self.max_key >= Some(key) {
+                break;
+            }
+            let entry = &start[..start.len() - remainder.len()];
+            (first_key, self.max_key) = (first_key.or(Some(key)), Some(key));
+            (*input, next_input) = (remainder, remainder.strip_prefix(&[number]));
+            size_bytes += entry.len();
+            entries.push(entry);
+        }
+        let Some(key) = first_key else { return self.load_entry(input) };
+        self.chunks.insert(key, Chunk::from_parts(&entries, entries.len() as u32));
+        self.len += entries.len();
         Ok(())
     }
 
