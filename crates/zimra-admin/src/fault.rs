@@ -186,6 +186,19 @@ impl AdminClient {
         injection.announce_outage(Fault::RouterDown(satellite)).await
     }
 
+    /// Starts the fault `kind` on every satellite of `host` at once. A kind that ends processes must
+    /// be injected on that machine, because no satellite remains to relay it.
+    pub async fn inject_host_fault(
+        &self,
+        host: &str,
+        kind: FaultKind,
+        duration: Duration,
+    ) -> Result<()> {
+        let satellites = self.cluster.list_host_satellites(self.cluster.config.find_host(host)?);
+        let injections = satellites.into_iter().map(|id| self.inject_fault(id, kind, duration));
+        futures::future::try_join_all(injections).await.map(drop)
+    }
+
     /// Starts the fault `kind` on `satellite` and returns. The fault ends after `duration`.
     pub async fn inject_fault(
         &self,

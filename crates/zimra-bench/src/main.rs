@@ -17,6 +17,7 @@ mod faults;
 mod generator;
 mod history_files;
 mod host_faults;
+mod init;
 mod local_cluster;
 mod monitor;
 mod parts;
@@ -62,6 +63,8 @@ struct Arguments {
 enum Command {
     /// Start or join a cluster, run a scenario on it, and check the history
     Run(run::Arguments),
+    /// Create a cluster for several hosts, with a scenario's profile and `[cluster]` keys
+    Init(init::Arguments),
     /// Write a scenario's population to the satellites of one host, before its first `zimra up`
     Preload(preload::Arguments),
     /// Check a recorded history
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
     let options = CheckOptions { clock_allowance, ..CheckOptions::default() };
     let result = match command {
         Command::Run(arguments) => arguments.run_scenario(options),
+        Command::Init(arguments) => arguments.create_cluster().map(|()| Outcome::Passed),
         Command::Preload(arguments) => arguments.preload_host().map(|()| Outcome::Passed),
         Command::PreloadPlan => preload::serve_parent().map(|()| Outcome::Passed),
         Command::Watch { directory } => run::watch_parent(&directory).map(|()| Outcome::Passed),

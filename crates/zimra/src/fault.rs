@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rand::seq::IndexedRandom;
 use zimra_admin::{FaultKind, FaultTarget};
 use zimra_orbit::Schedule;
@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// Aim at a random satellite
     #[arg(long, global = true)]
     random: bool,
+    /// Aim at every satellite of this host
+    #[arg(long, global = true, value_name = "NAME")]
+    host: Option<String>,
     #[command(flatten)]
     cell: CellArguments,
     /// Aim at the cell's next owner instead of its owner
@@ -43,6 +46,17 @@ impl Arguments {
     pub(crate) async fn run(self) -> Result<()> {
         let admin = self.cluster.create_admin_client()?;
         let cell = self.cell.find_cell(admin.get_cluster())?;
+        let duration = Duration::from_millis(self.duration_ms.into());
+        if let Some(host) = &self.host {
+            let has_other_target = cell.is_some() || self.satellite.is_some() || self.random;
+            ensure!(
+                !has_other_target && !self.successor && self.handoff_offset_ms.is_none(),
+                "--host cannot be combined with another target or --handoff-offset-ms"
+            );
+            admin.inject_host_fault(host, self.kind, duration).await?;
+            println!("Injected {:?} into host {host} for {duration:?}.", self.kind);
+            return Ok(());
+        }
         let is_cluster_wide = matches!(self.kind, FaultKind::CpuShortage { .. });
         let target = match (cell, self.successor, self.satellite, self.random) {
             (Some(cell), false, None, false) => FaultTarget::Owner(cell),
@@ -53,8 +67,8 @@ impl Arguments {
             ),
             (None, false, None, false) if is_cluster_wide => FaultTarget::Satellite(SatelliteId(0)),
             _ => bail!(
-                "pass one target: --satellite ID, --random, or a cell (--at LAT,LON or \
-                 --cell INDEX), optionally with --successor"
+                "pass one target: --satellite ID, --host NAME, --random, or a cell (--at LAT,LON \
+                 or --cell INDEX), optionally with --successor"
             ),
         };
         let mut injection_time = Timestamp::default();
@@ -67,7 +81,6 @@ impl Arguments {
         }
         let satellite = admin.resolve_target(target).await?;
         sleep_until(injection_time).await;
-        let duration = Duration::from_millis(self.duration_ms.into());
         admin.inject_fault(satellite, self.kind, duration).await?;
         let scope = match is_cluster_wide {
             true => "all satellites".to_owned(),
