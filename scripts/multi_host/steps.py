@@ -50,6 +50,8 @@ class Machine:
     def prepare_data(self) -> None:
         """Copies the cluster's configuration, and preloads this machine if it is a host."""
         shutil.copytree(self.bundle / "cluster", self.cluster)
+        # A host must find its configuration after a real power loss.
+        os.sync()
         if self.name in self.plan.hosts:
             command = self._build_bench_command("preload", "--data-dir", self.cluster)
             command += ["--host", self.name, "--start-time", str(self.plan.start_time)]
