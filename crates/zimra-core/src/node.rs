@@ -535,7 +535,9 @@ impl NodeCore {
                 PeerMessage::VoterReport { target, voters, is_accepting_replicas } => {
                     let router = &mut calls.borrow_mut().router;
                     router.peers.record_report(now, from, is_accepting_replicas);
-                    voters.into_iter().for_each(|voters| router.record_voters(target, voters));
+                    voters
+                        .into_iter()
+                        .for_each(|voters| router.record_voters(target, from, voters));
                 }
                 PeerMessage::ExpectedPeers(satellites) => {
                     calls.borrow_mut().router.expected_peers.extend(satellites)

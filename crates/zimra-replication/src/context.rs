@@ -34,6 +34,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) heartbeat_grid: HeartbeatGrid,
     pub(crate) catch_up: CatchUp,
     pub(crate) is_accepting_replicas: bool,
+    /// The time for which any thread of this machine may wait for a core.
+    pub(crate) queue_delay: Duration,
     /// The host of each satellite, by its id. Those that are not listed share one.
     pub(crate) hosts: Arc<[u16]>,
     pub(crate) slots: Arc<SlotTable>,
@@ -77,6 +79,7 @@ impl<M: StateMachine> Context<M> {
             heartbeat_grid: HeartbeatGrid::new(config.heartbeat_interval, satellite),
             catch_up: CatchUp::default(),
             is_accepting_replicas: true,
+            queue_delay: Duration::ZERO,
             hosts: Arc::default(),
             slots: Arc::default(),
             arbiters: Vec::new(),

@@ -82,6 +82,7 @@ impl<M: StateMachine> Engine<M> {
 
     /// Makes the timeouts allow for `queue_delay`, even while no round trip shows it.
     pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.context.queue_delay = queue_delay;
         self.context.peers.set_queue_delay(queue_delay.min(self.context.config.election_timeout));
     }
 

@@ -37,6 +37,7 @@ use crate::context::Context;
 use crate::log::{Entry, MAX_UNSYNCED_TERM_COUNT, Payload, Position, Term};
 use crate::membership::{Membership, ReplicaId};
 use crate::message::{Commit, GroupMessage, VoteKind, VoteRequest, VoteResponse};
+use crate::peers::GRACE_FACTOR;
 use crate::recovery_term::{compute_recovery_term, count_recoveries, shows_missed_recovery};
 use crate::tombstones::History;
 use crate::{Defect, Event};
@@ -191,7 +192,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn advance_election(&mut self, context: &mut Context<M>) -> Option<MonotonicTime> {
-        let may_campaign = self.is_on_voter_satellite();
+        let (may_campaign, is_voter) = (self.is_on_voter_satellite(), self.is_voter());
         let RoleState::Leaderless(election) = &mut self.role else { return None };
         if election.force_at.is_some_and(|force_at| force_at <= context.now) {
             let highest_term = election.pre_votes.get_highest_term();
@@ -204,7 +205,10 @@ impl<M: StateMachine> Replica<M> {
         let is_due = election.next_attempt_at <= context.now;
         if is_due {
             let factor = 1 << election.attempt_count.min(MAX_RETRY_DOUBLING_COUNT);
-            election.next_attempt_at = context.draw_deadline(factor * RETRY_DELAY);
+            // All groups of a restarted cluster campaign at once. A failover must not wait.
+            let min_delay =
+                if is_voter { Duration::ZERO } else { GRACE_FACTOR * context.queue_delay };
+            election.next_attempt_at = context.draw_deadline(min_delay.max(factor * RETRY_DELAY));
             election.attempt_count = election.attempt_count.saturating_add(1);
         }
         if is_due

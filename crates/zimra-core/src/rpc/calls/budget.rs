@@ -12,7 +12,7 @@ const MAX_TOKEN_COUNT: u32 = 2048;
 const TOKEN_INTERVAL: Duration = Duration::from_millis(20);
 const ANSWERS_PER_TOKEN: u32 = 4;
 /// Leaves a worker of a saturated machine enough tokens to find the successor of a failed holder.
-const MIN_WORK_SHARE: f32 = 1.0 / 32.0;
+pub(super) const MIN_WORK_SHARE: f32 = 1.0 / 32.0;
 
 /// A token bucket.
 pub(crate) struct ResendBudget {

@@ -480,7 +480,13 @@ impl<T> Calls<T> {
             self.send_attempt(context, id, call, target, holder);
             if reported.is_none() {
                 let has_failed = call.failure_count > 0;
-                let satellites = self.router.start_search(now, target, &call.guesses, has_failed);
+                let satellites = self.router.start_search(
+                    now,
+                    target,
+                    &call.guesses,
+                    has_failed,
+                    self.budget.work_share,
+                );
                 let worker = target.to_group(0).select_worker(self.worker_layout);
                 send_voter_queries(context, self.address, target, worker, &satellites);
             }

@@ -18,6 +18,7 @@ use super::search::Search;
 use crate::health_table::HealthTable;
 use crate::rpc::wire::{Holder, Target};
 
+const VOTER_COUNT: usize = 3;
 /// The cache is emptied at this size.
 const MAX_ENTRY_COUNT: usize = 128 * 1024;
 /// It outlasts the calls that were sent during the entry's tenure.
@@ -198,6 +199,7 @@ impl Router {
         target: Target,
         guesses: &Guesses,
         has_failed: bool,
+        work_share: f32,
     ) -> Vec<SatelliteId> {
         let Some(entry) = self.entries.get_mut(&target) else { return Vec::new() };
         let is_due = match (&entry.search, target) {
@@ -212,13 +214,15 @@ impl Router {
         if !is_due {
             return Vec::new();
         }
-        entry.search.get_or_insert_default().start_round(&self.schedule, &self.peers, now, target)
+        let (search, voters) = (entry.search.get_or_insert_default(), &entry.candidates);
+        let voters = &voters[..voters.len().min(VOTER_COUNT)];
+        search.start_round(&self.schedule, &self.peers, now, target, voters, work_share)
     }
 
     /// Directs the guesses for `target` to `voters`, if they are the newest result of its search.
-    pub(crate) fn record_voters(&mut self, target: Target, voters: KnownVoters) {
+    pub(crate) fn record_voters(&mut self, target: Target, from: SatelliteId, voters: KnownVoters) {
         if let Some(Entry { candidates, search: Some(search), .. }) = self.entries.get_mut(&target)
-            && let Some(satellites) = search.record_voters(voters)
+            && let Some(satellites) = search.record_voters(from, voters)
         {
             *candidates = satellites.into();
         }
@@ -294,6 +298,26 @@ mod tests {
         }
         let guesses = [(); 10].map(|()| guesses.guess_next(&mut router, now, target));
         assert!(tenures.iter().all(|tenure| guesses.contains(&tenure.owner)), "{guesses:?}");
+    }
+
+    #[test]
+    fn search_asks_only_the_voters_while_most_of_them_report_or_the_machine_is_saturated() {
+        let (mut router, _, tenures) = create_router();
+        let (target, guesses) = (Target::Directory(0), Guesses::default());
+        let voters = router.list_directory_voters(0);
+        let count_queries = |router: &mut Router, time_s, work_share| {
+            let now = create_time(tenures[0].start + Duration::from_secs(time_s));
+            router.guess_holder(now, target, 0);
+            router.start_search(now, target, &guesses, true, work_share).len()
+        };
+        assert_eq!(count_queries(&mut router, 0, 1.0), 3);
+        for &from in &voters[..2] {
+            let report = KnownVoters { position: (1, 1), voters: voters.clone() };
+            router.record_voters(target, from, report);
+        }
+        assert_eq!(count_queries(&mut router, 1, 1.0), 3);
+        assert_eq!(count_queries(&mut router, 2, 0.1), 0);
+        assert_eq!(count_queries(&mut router, 6, 0.1), zimra_orbit::NEAR_CANDIDATE_COUNT);
     }
 
     #[test]

@@ -4,13 +4,19 @@
 //! once. Holders place a group on its first usable candidates. A search therefore continues past a
 //! window only if none of its satellites accepts replicas, and a group that is merely unavailable
 //! makes no caller connect to the whole constellation.
+//!
+//! Each query can cost a handshake, and all callers search at once when a cluster starts or lacks CPU
+//! time. So only the expected voters are asked while most of them know the group, and a saturated
+//! machine's rounds are further apart.
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use zimra_orbit::{NEAR_CANDIDATE_COUNT, Schedule};
 use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 
+use super::budget::MIN_WORK_SHARE;
 use super::{ATTEMPT_MARGIN, Context};
 use crate::health_table::HealthTable;
 use crate::rpc::wire::{PeerMessage, Target};
@@ -25,23 +31,40 @@ const PREVIOUS_OWNER_COUNT: u32 = 3;
 #[derive(Default)]
 pub(super) struct Search {
     started_at: Option<MonotonicTime>,
-    /// The window that the last round queried besides the first.
-    window_index: usize,
+    /// The window that the last round queried besides the first, unless it queried only the voters.
+    window_index: Option<usize>,
+    /// The satellites that have reported themselves as voters since the last round.
+    reporting_voters: SmallVec<[SatelliteId; 3]>,
     /// The newest report of the last round. A forced recovery can lower the lease number.
     newest_voters: Option<KnownVoters>,
 }
 
 impl Search {
     /// Returns the satellites to query, which are none if the last round is too recent.
+    /// `voters` are those that the caller expects, and `work_share` is that of its machine.
     pub(super) fn start_round(
         &mut self,
         schedule: &Schedule,
         peers: &HealthTable,
         now: Now,
         target: Target,
+        voters: &[SatelliteId],
+        work_share: f32,
     ) -> Vec<SatelliteId> {
-        if self.started_at.is_some_and(|time| now.monotonic < time + ROUND_INTERVAL) {
+        let interval = ROUND_INTERVAL.div_f32(work_share.max(MIN_WORK_SHARE));
+        if self.started_at.is_some_and(|time| now.monotonic < time + interval) {
             return Vec::new();
+        }
+        let previous_start = self.started_at.replace(now.monotonic);
+        let reporting_voters = std::mem::take(&mut self.reporting_voters);
+        self.newest_voters = None;
+        let is_likely_voter = |satellite: &&SatelliteId| match previous_start {
+            Some(_) => reporting_voters.contains(satellite),
+            None => work_share < 1.0 || peers.is_responsive(now.monotonic, **satellite),
+        };
+        if 2 * voters.iter().filter(is_likely_voter).count() > voters.len() {
+            self.window_index = None;
+            return voters.to_vec();
         }
         let mut candidates = match target {
             Target::Cell(cell) => schedule.list_cell_candidates(cell, now.wall),
@@ -50,23 +73,28 @@ impl Search {
         candidates.retain(|satellite| !peers.slots.is_retired(*satellite));
         let (near, far) = candidates.split_at(NEAR_CANDIDATE_COUNT.min(candidates.len()));
         let windows = Vec::from_iter([near].into_iter().chain(far.chunks(FAR_WINDOW_LENGTH)));
-        if let Some(time) = self.started_at.replace(now.monotonic) {
+        let index = self.window_index.zip(previous_start).map_or(0, |(index, time)| {
             // Retirements shorten the list.
-            self.window_index %= windows.len();
+            let index = index % windows.len();
             let has_accepted = |index: &usize| {
                 windows[*index].iter().any(|it| peers.has_accepted_since(*it, time))
             };
-            let next_index = (self.window_index + 1) % windows.len();
-            self.window_index =
-                [0, self.window_index].into_iter().find(has_accepted).unwrap_or(next_index);
-        }
-        self.newest_voters = None;
-        let further = if self.window_index > 0 { windows[self.window_index] } else { &[] };
+            [0, index].into_iter().find(has_accepted).unwrap_or((index + 1) % windows.len())
+        });
+        self.window_index = Some(index);
+        let further = if index > 0 { windows[index] } else { &[] };
         [windows[0], further, &list_previous_owners(schedule, now, target)].concat()
     }
 
     /// Returns the satellites of `voters` if no report of this round is newer.
-    pub(super) fn record_voters(&mut self, voters: KnownVoters) -> Option<&[SatelliteId]> {
+    pub(super) fn record_voters(
+        &mut self,
+        from: SatelliteId,
+        voters: KnownVoters,
+    ) -> Option<&[SatelliteId]> {
+        if voters.voters.contains(&from) && !self.reporting_voters.contains(&from) {
+            self.reporting_voters.push(from);
+        }
         let is_newest = self.newest_voters.as_ref().is_none_or(|newest| *newest < voters);
         (is_newest && !voters.voters.is_empty())
             .then(|| self.newest_voters.insert(voters).voters.as_slice())

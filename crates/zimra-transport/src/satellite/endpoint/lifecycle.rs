@@ -158,6 +158,18 @@ impl Endpoint {
                 }
                 self.set_timeout(id, Some(IDLE_INTERVAL));
             }
+            // Its input is waiting for this endpoint, and another attempt would only add to that queue.
+            State::Accepting(_) | State::Connecting(_) if connection.is_queued_for_read => {
+                self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
+            }
+            // So would one to a peer whose kernel has accepted this connection.
+            State::Connecting(_)
+                if connection.idle_interval_count < MAX_IDLE_INTERVAL_COUNT
+                    && connection.stream.socket.peer_addr().is_ok() =>
+            {
+                connection.idle_interval_count += 1;
+                self.set_timeout(id, Some(HANDSHAKE_TIMEOUT));
+            }
             State::Accepting(_) | State::Connecting(_) => {
                 self.close_connection(id, &TransportError::HandshakeTimeout);
             }
