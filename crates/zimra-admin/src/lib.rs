@@ -13,6 +13,7 @@ mod fixed_keys;
 mod launcher;
 mod maintenance;
 mod moderation;
+mod plane_recovery;
 mod recovery;
 mod restore_detection;
 mod retirement;
@@ -26,8 +27,9 @@ pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};
 pub use launcher::{Launcher, list_pids, raise_descriptor_limit};
 pub use moderation::{CellListing, Moderator};
+pub use recovery::RecoveryOptions;
 pub use status::{
     ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
-    SatelliteFault, SatelliteStatus, serialize_cell,
+    SatelliteFault, SatelliteStatus, Standby, serialize_cell,
 };
 pub use upgrade::UpgradeStatus;

@@ -1,10 +1,13 @@
 //! The forced recovery of a group that has lost two replicas, and of a cell's archive.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 use zimra_protocol::admin::{AdminRequest, CoreRequest};
@@ -13,9 +16,11 @@ use zimra_storage::create_directory;
 
 use crate::cluster::write_atomically;
 use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
+use crate::status::{Reports, list_standby_copies};
 use crate::{AdminClient, ClusterStatus, GroupName, GroupStatus};
 
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_RECOVERIES: usize = 256;
 
 /// The last recovery of a group from this data directory.
 #[derive(Serialize, Deserialize)]
@@ -34,47 +39,114 @@ impl RecoveryRecord {
     }
 }
 
+/// How a forced recovery proceeds.
+#[derive(Clone, Copy, Debug)]
+pub struct RecoveryOptions {
+    /// How long to wait for the groups to commit again.
+    pub timeout: Duration,
+    /// Whether a cell without any reachable replica or standby copy starts again, empty.
+    pub creates_empty_cells: bool,
+}
+
+/// The satellite from whose log a group continues.
+struct Source {
+    satellite: SatelliteId,
+    group: GroupId,
+    /// The request that gives the satellite its replica, unless it has one.
+    preparation: Option<CoreRequest>,
+}
+
 impl AdminClient {
-    /// Recovers the unavailable group `name` from its reachable replicas, which loses the writes
-    /// that only the others have. It returns when the group can commit again, with `false` if it
-    /// was available.
-    pub async fn force_recovery(&self, name: GroupName, timeout: Duration) -> Result<bool> {
-        let status = self.get_cluster_status().await;
-        if status.find_group(name).is_some_and(GroupStatus::is_available) {
-            return Ok(false);
+    /// Recovers those of `names` that are unavailable, each from its newest reachable replica or standby
+    /// copy, which loses the writes that only the others have. It returns them once all can commit again.
+    /// A group that cannot be recovered holds back no other.
+    pub async fn force_recovery(
+        &self,
+        names: &[GroupName],
+        options: RecoveryOptions,
+    ) -> Result<Vec<GroupName>> {
+        if names.is_empty() {
+            return Ok(Vec::new());
         }
-        let (satellite, group) = match (require_newest_replica(&status, name), name) {
-            (Err(_), GroupName::DirectoryShard(shard)) if status.find_group(name).is_some() => {
-                (self.create_empty_replica(&status, shard).await?, GroupId::Directory(shard))
-            }
-            (replica, _) => replica?,
+        let deadline = Instant::now() + options.timeout;
+        let (status, reports) = self.fetch_status_and_reports().await;
+        let is_available = |status: &ClusterStatus, name: GroupName| {
+            status.find_group(name).is_some_and(GroupStatus::is_available)
         };
-        if let GroupName::DirectoryShard(_) = name {
+        let names = Vec::from_iter(names.iter().copied().filter(|it| !is_available(&status, *it)));
+        if names.iter().any(|name| matches!(name, GroupName::DirectoryShard(_))) {
             self.send_recovery_counts(&status).await;
+        }
+        let prepare =
+            async |&name| (name, self.prepare_recovery(&status, &reports, name, options).await);
+        let results = stream::iter(&names).map(prepare).buffered(MAX_CONCURRENT_RECOVERIES);
+        let (mut pending, mut errors) = (BTreeMap::new(), BTreeMap::new());
+        for (name, result) in results.collect::<Vec<_>>().await {
+            match result {
+                Ok(request) => _ = pending.insert(name, request),
+                Err(error) => _ = errors.insert(name, error),
+            }
+        }
+        while !pending.is_empty() {
+            // This is repeated because a holder without a quorum ignores it until it has resigned.
+            let results = stream::iter(&pending).map(async |(&name, (satellite, request))| {
+                (name, self.send_request(*satellite, request.clone(), REQUEST_TIMEOUT).await)
+            });
+            for (name, result) in
+                results.buffered(MAX_CONCURRENT_RECOVERIES).collect::<Vec<_>>().await
+            {
+                if let Err(error) = result {
+                    pending.remove(&name);
+                    errors.insert(name, error.into());
+                }
+            }
+            let is_done = |status: &_| pending.keys().all(|name| is_available(status, *name));
+            let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_done).await;
+            for (name, _) in pending.extract_if(.., |name, _| is_available(&status, *name)) {
+                let lease_number = status.find_group(name).map_or(0, |group| group.lease_number);
+                self.save_recovery(name, lease_number, None);
+            }
+            for (name, _) in pending.extract_if(.., |_, _| Instant::now() >= deadline) {
+                let error = anyhow!(
+                    "{name} is still unavailable after {:?}: `zimra status` lists the satellites \
+                     that it waits for",
+                    options.timeout
+                );
+                errors.insert(name, error);
+            }
+        }
+        let (error_count, count) = (errors.len(), names.len());
+        match errors.into_values().next() {
+            None => Ok(names),
+            Some(error) if count == 1 => Err(error),
+            Some(error) => {
+                Err(error.context(format!("{error_count} of {count} groups are not recovered")))
+            }
+        }
+    }
+
+    /// Gives a satellite the newest state of `name`, and returns it with the request that recovers the group.
+    async fn prepare_recovery(
+        &self,
+        status: &ClusterStatus,
+        reports: &Reports,
+        name: GroupName,
+        options: RecoveryOptions,
+    ) -> Result<(SatelliteId, AdminRequest)> {
+        let Source { satellite, group, preparation } = match find_newest_source(reports, name) {
+            Some(source) => source,
+            None => self.select_empty_source(status, reports, name, options)?,
+        };
+        if let Some(request) = preparation {
+            let timeout = options.timeout.max(REQUEST_TIMEOUT);
+            self.send_request(satellite, AdminRequest::Core(request), timeout).await?;
         }
         let previous_lease_number = self.load_recovery(name, satellite).unwrap_or(0);
         // The recovery continues if this process ends.
         let lease_number = status.find_group(name).map_or(0, |group| group.lease_number);
         self.save_recovery(name, lease_number.max(previous_lease_number), Some(satellite));
-        let request =
-            AdminRequest::Core(CoreRequest::ForceRecovery { group, previous_lease_number });
-        let is_recovered =
-            |status: &ClusterStatus| status.find_group(name).is_some_and(GroupStatus::is_available);
-        let start = Instant::now();
-        loop {
-            // This is repeated because a holder without a quorum ignores it until it has resigned.
-            self.send_request(satellite, request.clone(), REQUEST_TIMEOUT).await?;
-            let status = self.wait_for_status(RECOVERY_RETRY_INTERVAL, is_recovered).await;
-            if let Some(group) = status.find_group(name).filter(|group| group.is_available()) {
-                self.save_recovery(name, group.lease_number, None);
-                return Ok(true);
-            }
-            ensure!(
-                start.elapsed() < timeout,
-                "{name} is still unavailable after {timeout:?}: `zimra status` lists the satellites \
-                 that it waits for"
-            );
-        }
+        let request = CoreRequest::ForceRecovery { group, previous_lease_number };
+        Ok((satellite, AdminRequest::Core(request)))
     }
 
     /// Replaces the archived records of `cell` of which every copy is lost with tombstones, and
@@ -95,20 +167,42 @@ impl AdminClient {
         }
     }
 
-    /// Creates a replica of a `shard` that has no reachable one, and returns its satellite. The
-    /// registration after its recovery restores the entries from the cells.
-    async fn create_empty_replica(
+    /// Selects where a group starts empty. The registration after a shard's recovery restores its entries
+    /// from the cells, but nothing restores a cell.
+    fn select_empty_source(
         &self,
         status: &ClusterStatus,
-        shard: u16,
-    ) -> Result<SatelliteId> {
-        let mut candidates = self.cluster.schedule.list_directory_candidates(shard).into_iter();
-        let satellite = candidates
-            .find(|id| status.satellites.iter().any(|it| it.id == *id && it.error.is_none()))
-            .context("no satellite is reachable")?;
-        let request = AdminRequest::Core(CoreRequest::CreateEmptyReplica { shard });
-        self.send_request(satellite, request, REQUEST_TIMEOUT).await?;
-        Ok(satellite)
+        reports: &Reports,
+        name: GroupName,
+        options: RecoveryOptions,
+    ) -> Result<Source> {
+        let schedule = &self.cluster.schedule;
+        let cause = format!("no reachable satellite has a replica of {name}");
+        ensure!(status.find_group(name).is_some(), cause);
+        let (group, candidates) = match name {
+            GroupName::DirectoryShard(shard) => {
+                (GroupId::Directory(shard), schedule.list_directory_candidates(shard))
+            }
+            GroupName::Cell(cell) => {
+                let replicas = reports.values().flatten().flat_map(|report| &report.replicas);
+                let mut registered = replicas.flat_map(|replica| &replica.registered_cells);
+                let group = registered.find(|it| GroupName::from(**it) == name);
+                let group = *group.with_context(|| cause.clone())?;
+                ensure!(
+                    options.creates_empty_cells,
+                    "{cause}, nor its standby copy. Start one that has, or pass --create-empty, which \
+                     gives up all of its accounts for good"
+                );
+                (group, schedule.list_cell_candidates(cell, SystemTime::now().into()))
+            }
+        };
+        let satellite = candidates.into_iter().find(|id| reports[id].is_ok());
+        let satellite = satellite.context("no satellite is reachable")?;
+        Ok(Source {
+            satellite,
+            group,
+            preparation: Some(CoreRequest::CreateEmptyReplica { group }),
+        })
     }
 
     /// Sends the number of each cell's recorded recoveries to the reachable satellites. A cell may be
@@ -147,6 +241,12 @@ impl AdminClient {
         Some(lease_number.saturating_add(if is_unknown { LEASES_PER_RECOVERY } else { 0 }))
     }
 
+    /// Returns whether a command from this data directory has begun to recover `name`, and not finished.
+    pub(crate) fn has_unfinished_recovery(&self, name: GroupName) -> bool {
+        RecoveryRecord::load(&self.get_recovery_path(name))
+            .is_some_and(|it| it.unfinished_on.is_some())
+    }
+
     /// The next recovery may reach none of the satellites that know of this one.
     fn save_recovery(
         &self,
@@ -167,6 +267,20 @@ impl AdminClient {
             tracing::warn!("cannot record the recovery of {name}: {error:#}");
         }
     }
+}
+
+/// Returns the replica or standby copy of `name` with the newest log. A replica goes before an equal copy.
+fn find_newest_source(reports: &Reports, name: GroupName) -> Option<Source> {
+    let replicas = reports.values().flatten().flat_map(|report| {
+        let replicas = report.replicas.iter();
+        replicas.filter_map(|it| Some((it.last_position?, true, report.satellite, it.group)))
+    });
+    let copies = list_standby_copies(reports).map(|(id, it)| (it.position, false, id, it.group));
+    let logs = replicas.chain(copies).filter(|&(.., group)| GroupName::from(group) == name);
+    let (_, is_replica, satellite, group) =
+        logs.max_by_key(|&(position, is_replica, id, _)| (position, is_replica, Reverse(id)))?;
+    let preparation = (!is_replica).then_some(CoreRequest::RestoreStandbyCopy { group });
+    Some(Source { satellite, group, preparation })
 }
 
 fn require_newest_replica(

@@ -47,7 +47,16 @@ impl AdminClient {
                 _ => {}
             }
         }
-        self.publish_slot(&survey, Slot { is_retired: true, ..slot }).await
+        self.publish_slots(&survey, vec![(satellite, Slot { is_retired: true, ..slot })]).await
+    }
+
+    /// Bans `satellites`, which have been destroyed, in one change of the slot table.
+    pub(crate) async fn retire_lost_satellites(&self, satellites: &[SatelliteId]) -> Result<()> {
+        let Some(&first) = satellites.first() else { return Ok(()) };
+        let survey = self.survey_slots(first, false).await?;
+        let retire =
+            |&id: &SatelliteId| (id, Slot { is_retired: true, ..survey.table.get_slot(id) });
+        self.publish_slots(&survey, satellites.iter().map(retire).collect()).await
     }
 
     /// Lets a new satellite start, on an empty disk, in the retired slot `satellite`.
@@ -59,7 +68,8 @@ impl AdminClient {
             "slot {satellite} is not vacant: run `zimra retire --satellite {satellite}` first"
         );
         let generation = select_next_generation(slot.generation)?;
-        self.publish_slot(&survey, Slot { generation, is_retired: false, ..slot }).await?;
+        let slot = Slot { generation, is_retired: false, ..slot };
+        self.publish_slots(&survey, vec![(satellite, slot)]).await?;
         if self.cluster.config.emulation.enabled {
             self.restore_routes(satellite).await?;
         }
@@ -87,13 +97,14 @@ impl AdminClient {
         Ok(Survey { satellite, reports, table, recipients, active_count, required_count })
     }
 
-    /// Gives `slot` to the satellites that have answered. Gossip carries it to the others.
-    async fn publish_slot(&self, survey: &Survey, slot: Slot) -> Result<()> {
+    /// Gives `slots` to the satellites that have answered. Gossip carries it to the others.
+    async fn publish_slots(&self, survey: &Survey, slots: Vec<(SatelliteId, Slot)>) -> Result<()> {
         let Survey { satellite, required_count, .. } = *survey;
-        let change = SlotTable::from(vec![(satellite, slot)]);
+        let change = SlotTable::from(slots.clone());
         let tables = self.merge_slots(survey.recipients.clone(), change.clone()).await;
         // The survey may have missed a later generation, on which the change has no effect.
-        let stored_count = tables.iter().filter(|it| it.get_slot(satellite) == slot).count();
+        let has_change = |it: &&SlotTable| slots.iter().all(|&(id, slot)| it.get_slot(id) == slot);
+        let stored_count = tables.iter().filter(has_change).count();
         if survey.reports[&satellite].is_ok() {
             // It ends on receiving this, perhaps without a reply.
             self.merge_slots(vec![satellite], change).await;
@@ -190,10 +201,13 @@ impl Retirement<'_> {
                     && replica.last_position.is_some_and(|(_, index)| index > 0)
             })
         };
+        let is_standby = group.standby.is_some_and(|it| it.satellite == self.satellite);
         // The voters of a group without a holder may be outdated, and a silent disk can have anything.
         let may_have_copy = group.voters.contains(&self.satellite)
             || !group.is_available()
-                && (self.reports[&self.satellite].is_err() || has_log(self.satellite));
+                && (self.reports[&self.satellite].is_err()
+                    || has_log(self.satellite)
+                    || is_standby);
         may_have_copy.then_some(())?;
         self.check_copies(&group.name.to_string(), &group.voters, |voter| {
             if group.is_available() { !group.unreachable.contains(&voter) } else { has_log(voter) }

@@ -37,14 +37,15 @@ pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Resu
         }
         let problems = format!(
             "{} satellites are unreachable and {} have a fault, {} groups are unavailable, {} \
-             unregistered and {} under-replicated, {} archive shards are under-replicated, and the \
-             oldest outbox entry is {} ms old",
+             unregistered and {} under-replicated, {} archive shards are under-replicated, {} \
+             standby copies lag, and the oldest outbox entry is {} ms old",
             status.unreachable.len(),
             status.faults.len(),
             status.unavailable.len(),
             status.unregistered.len(),
             status.under_replicated.len(),
             status.under_replicated_archive_shards.len(),
+            status.lagging_standbys.len(),
             status.outbox_age_ms,
         );
         ensure!(

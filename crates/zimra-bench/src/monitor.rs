@@ -215,6 +215,7 @@ mod tests {
         for (time_s, pid, value) in [(0, 1, 500), (10, 1, 600), (20, 2, 30), (30, 2, 70)] {
             let status = NodeStatus {
                 release: 0,
+                standby_copies: Vec::new(),
                 slot_digest: 0,
                 compared_archive_peers: Vec::new(),
                 setting_hashes: Vec::new(),

@@ -59,6 +59,7 @@ impl Collector for ClusterCollector {
                 "Satellites with other settings",
                 status.misconfigured.len(),
             ),
+            ("lagging_standbys", "Cells whose standby copy lags", status.lagging_standbys.len()),
             ("retired_satellites", "Slots that are vacant", status.retired.len()),
             ("satellite_faults", "Faults that satellites report", status.faults.len()),
             ("late_handoffs", "Cells whose handoff is overdue", status.late_handoffs.len()),

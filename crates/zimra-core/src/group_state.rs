@@ -84,6 +84,11 @@ impl StateMachine for GroupState {
         }
     }
 
+    /// A directory shard's voters are in three planes.
+    fn needs_standby(&self) -> bool {
+        matches!(self, Self::Cell(_))
+    }
+
     /// An inactive replica may have lost its activation too.
     fn encode_data_loss(&self) -> Option<Bytes> {
         Some(match self {

@@ -17,6 +17,7 @@ use zimra_social::CellState;
 
 use crate::group_state::GroupState;
 use crate::ingress::unconfirmed_reads::UnconfirmedReads;
+use crate::placement::standby::create_standby_policy;
 use crate::placement::witnesses::create_witness_sorter;
 use crate::proposals::{ProposalResult, Proposals, Urgency};
 use crate::rpc::failovers::Failovers;
@@ -60,6 +61,7 @@ impl Groups {
     pub(crate) fn new(worker: Rc<Worker>, mut engine: Engine<GroupState>) -> Self {
         engine.set_witness_sorter(create_witness_sorter(worker.clone()));
         engine.set_candidate_ranker(create_candidate_ranker(worker.clone()));
+        engine.set_standby_policy(create_standby_policy(worker.clone()));
         let clock_owner = worker.clone();
         engine.set_wall_clock(Box::new(move || clock_owner.get_time().wall));
         let commit_interval = Duration::from_millis(worker.cluster.commit_interval_ms.into());

@@ -186,9 +186,17 @@ impl Host for WorkerHost {
         let groups = self.groups.engine.borrow().list_groups().into_iter();
         let cells = groups.filter(|group| matches!(group, GroupId::Cell { .. }));
         let has_grown = |group| self.groups.get_status(group).is_some_and(|it| it.voters.len() > 1);
+        let copies = self
+            .groups
+            .engine
+            .borrow()
+            .list_standby_copies(self.worker.get_time().monotonic)
+            .map(|copy| CellReplica { group: copy.group, is_active: true })
+            .collect::<Vec<_>>();
         let replicas = cells
             .map(|group| CellReplica { group, is_active: self.groups.is_active(group) })
             .filter(|replica| replica.is_active || has_grown(replica.group))
+            .chain(copies)
             .collect();
         let mut recovery_counts = Vec::new();
         for (group, count) in self.groups.engine.borrow().list_recorded_recoveries() {

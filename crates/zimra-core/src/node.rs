@@ -11,7 +11,7 @@ use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::AdminResponse;
-use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus};
+use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus, StandbyStatus};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{
@@ -24,6 +24,7 @@ use zimra_social::CellState;
 
 use crate::directory::ProgressRecorder;
 use crate::executor::Executor;
+use crate::group_state::GroupState;
 use crate::groups::Groups;
 use crate::host::WorkerHost;
 use crate::ingress::admission::MAX_STANDING_DELAY;
@@ -296,6 +297,11 @@ impl NodeCore {
         self.get_status().list_replicas(filter)
     }
 
+    /// Describes the local standby copies that `filter` selects.
+    pub fn list_standby_copies(&self, filter: &ReplicaFilter) -> Vec<StandbyStatus> {
+        self.get_status().list_standby_copies(filter)
+    }
+
     /// Returns the satellites whose archive stores this one has caught up with, on one of its workers.
     pub fn list_compared_archive_peers(&self) -> Vec<SatelliteId> {
         self.get_status().service.list_compared_archive_peers()
@@ -326,6 +332,13 @@ impl NodeCore {
     pub fn get_cell_state(&self, group: GroupId) -> Option<Ref<'_, CellState>> {
         let engine = self.groups.engine.borrow();
         Ref::filter_map(engine, |engine| engine.get_state(group)?.as_cell()).ok()
+    }
+
+    /// Returns the state in the local standby copy of `group`. It takes as long as loading a replica.
+    pub fn decode_standby_copy(&self, group: GroupId) -> Option<Box<CellState>> {
+        let content = self.groups.engine.borrow().get_standby_content(group)?.clone();
+        let (GroupState::Cell(state), _) = content.apply_entries(group).ok()? else { return None };
+        Some(state)
     }
 
     fn set_time(&self, now: Now) {
@@ -672,11 +685,11 @@ async fn execute_admin_request(
             engine.force_recovery(now, group);
             Ok(())
         }
-        CoreRequest::CreateEmptyReplica { shard } => {
-            let (now, group) = (worker.get_time().monotonic, GroupId::Directory(shard));
-            groups.engine.borrow_mut().ensure_fixed_replica(now, group);
+        CoreRequest::CreateEmptyReplica { group } => {
+            leases.create_empty_replica(group);
             Ok(())
         }
+        CoreRequest::RestoreStandbyCopy { group } => leases.restore_standby_copy(group).await,
         CoreRequest::StorePastLease { cell, lease_number } => {
             let (now, mut engine) = (worker.get_time().monotonic, groups.engine.borrow_mut());
             // The operator does not know the attempt, and a registration counts all of a cell's.

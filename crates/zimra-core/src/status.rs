@@ -1,6 +1,6 @@
 //! What a core reports to operators.
 
-use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
+use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus, StandbyStatus};
 use zimra_protocol::{GroupId, WorkClass};
 use zimra_replication::Role;
 use zimra_service::Service;
@@ -40,6 +40,16 @@ impl Status<'_> {
         groups.into_iter().filter_map(|group| self.describe_replica(group)).collect()
     }
 
+    pub(crate) fn list_standby_copies(&self, filter: &ReplicaFilter) -> Vec<StandbyStatus> {
+        let is_selected = |copy: &StandbyStatus| match *filter {
+            ReplicaFilter::All => true,
+            ReplicaFilter::Cell(cell) => Target::from(copy.group) == Target::Cell(cell),
+            ReplicaFilter::None | ReplicaFilter::Tombstones(_) => false,
+        };
+        let engine = self.groups.engine.borrow();
+        engine.list_standby_copies(self.worker.get_time().monotonic).filter(is_selected).collect()
+    }
+
     fn describe_tombstone(&self, group: GroupId) -> Option<ReplicaStatus> {
         let engine = self.groups.engine.borrow();
         let known =
@@ -56,6 +66,7 @@ impl Status<'_> {
             learners: Vec::new(),
             unreachable: Vec::new(),
             outbox_age_ms: 0,
+            standby_lag_ms: 0,
             registered_cells: Vec::new(),
             is_registration_pending: false,
             archive_holders: Vec::new(),
@@ -99,6 +110,8 @@ impl Status<'_> {
             learners: status.learners,
             unreachable,
             outbox_age_ms,
+            standby_lag_ms: engine.measure_standby_lag(now, group).unwrap_or_default().as_millis()
+                as u64,
             registered_cells,
             is_registration_pending,
             archive_holders,
@@ -112,7 +125,10 @@ impl Status<'_> {
         let admission = self.scheduler.admission.borrow();
         let count_started = |class| admission.count_started(class);
         let request_classes = [Write, CachedRead, SessionStart, Fill, Password];
+        let copies = self.list_standby_copies(&ReplicaFilter::All);
         let gauges = [
+            ("standby_copies", copies.len()),
+            ("standby_copy_bytes", copies.iter().map(|it| it.size_bytes as usize).sum()),
             ("cell_replicas", replicas.groups.keys().filter(is_cell).count()),
             ("cells_served", replicas.served.keys().filter(is_cell).count()),
             ("requests_in_flight", request_classes.map(count_started).into_iter().sum()),

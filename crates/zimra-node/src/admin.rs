@@ -12,9 +12,9 @@ use rustc_hash::FxHashMap;
 use zimra_core::Input;
 use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, HistogramKey,
-    NodeStatus, ReplicaFilter, ReplicaStatus,
+    NodeStatus, ReplicaFilter, ReplicaStatus, StandbyStatus,
 };
-use zimra_protocol::{Error, ErrorCode, GroupId, Histogram, SatelliteId, SlotTable, Timestamp};
+use zimra_protocol::{Error, ErrorCode, Histogram, SatelliteId, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
 
 use crate::event_loop::EventLoop;
@@ -35,6 +35,7 @@ pub(crate) enum Message {
     WorkerStatus {
         id: u64,
         replicas: Vec<ReplicaStatus>,
+        standby_copies: Vec<StandbyStatus>,
         compared_archive_peers: Vec<SatelliteId>,
         metrics: Vec<(&'static str, u64)>,
         round_trips: Histogram,
@@ -151,10 +152,9 @@ impl Admin {
             | CoreRequest::Archive { cell }
             | CoreRequest::RecoverArchive { cell }
             | CoreRequest::StorePastLease { cell, .. } => cell.select_worker(layout),
-            CoreRequest::ForceRecovery { group, .. } => group.select_worker(layout),
-            CoreRequest::CreateEmptyReplica { shard } => {
-                GroupId::Directory(*shard).select_worker(layout)
-            }
+            CoreRequest::ForceRecovery { group, .. }
+            | CoreRequest::CreateEmptyReplica { group }
+            | CoreRequest::RestoreStandbyCopy { group } => group.select_worker(layout),
             CoreRequest::Moderate(_) => 0,
         };
         let id = self.add_pending(requester, 1, AdminResponse::Done);
@@ -204,12 +204,14 @@ impl Admin {
             Message::WorkerStatus {
                 id,
                 replicas,
+                standby_copies,
                 compared_archive_peers,
                 metrics,
                 round_trips,
             } => self.merge_reply(id, |merged| {
                 if let Ok(AdminResponse::Status(status)) = merged {
                     status.replicas.extend(replicas);
+                    status.standby_copies.extend(standby_copies);
                     status.compared_archive_peers.extend(compared_archive_peers);
                     add_metrics(status, metrics);
                     let histogram = status.histograms.entry(HistogramKey::ConfirmationRoundTrip);
@@ -251,6 +253,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
         setting_hashes: satellite.network.get_settings().list_hashes(),
         slot_digest: satellite.network.get_slots().get_digest(),
         replicas: Vec::new(),
+        standby_copies: Vec::new(),
         compared_archive_peers: Vec::new(),
         metrics: Default::default(),
         histograms: lateness

@@ -85,6 +85,7 @@ impl Links {
                     let status = admin::Message::WorkerStatus {
                         id,
                         replicas: Vec::new(),
+                        standby_copies: Vec::new(),
                         compared_archive_peers: Vec::new(),
                         metrics,
                         round_trips: Default::default(),

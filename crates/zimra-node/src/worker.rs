@@ -209,6 +209,7 @@ impl Worker {
             ("workers", 1),
             ("dropped_worker_messages_total", self.mailbox.count_dropped_messages()),
         ]);
+        let standby_copies = self.core.list_standby_copies(&filter);
         let (replicas, satellite) = (self.core.list_replicas(filter), self.satellite.clone());
         let round_trips = self.core.get_confirmation_round_trips();
         let compared_archive_peers = self.core.list_compared_archive_peers();
@@ -216,6 +217,7 @@ impl Worker {
             let status = admin::Message::WorkerStatus {
                 id,
                 replicas,
+                standby_copies,
                 compared_archive_peers,
                 metrics,
                 round_trips,

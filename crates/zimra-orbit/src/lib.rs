@@ -17,6 +17,7 @@ mod location;
 mod placement;
 mod routes;
 mod schedule;
+mod standby;
 mod succession;
 mod zones;
 

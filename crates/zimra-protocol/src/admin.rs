@@ -71,9 +71,12 @@ pub enum CoreRequest {
     /// Makes the worker of `cell` on any satellite store `lease_number`, which counts the cell's forced
     /// recoveries. It passes that count to recovered directory shards.
     StorePastLease { cell: CellId, lease_number: LeaseNumber },
-    /// Gives a satellite an empty replica of a directory shard, unless it has one. It serves only after
+    /// Gives a satellite an empty replica of `group`, unless it has one. It serves only after
     /// [`Self::ForceRecovery`].
-    CreateEmptyReplica { shard: u16 },
+    CreateEmptyReplica { group: GroupId },
+    /// Turns the satellite's standby copy of `group` into a replica, unless it has a newer one. It
+    /// serves only after [`Self::ForceRecovery`].
+    RestoreStandbyCopy { group: GroupId },
 }
 
 /// How an operator names an account.
@@ -165,6 +168,8 @@ pub struct NodeStatus {
     pub slot_digest: u64,
     /// The replicas that the filter selected.
     pub replicas: Vec<ReplicaStatus>,
+    /// The standby copies that the filter selected.
+    pub standby_copies: Vec<StandbyStatus>,
     /// The satellites whose archive stores this one has caught up with since it last lost data.
     pub compared_archive_peers: Vec<SatelliteId>,
     /// Metrics by name, summed over workers. A counter's name ends in `_total`.
@@ -217,12 +222,27 @@ pub struct ReplicaStatus {
     pub unreachable: Vec<SatelliteId>,
     /// The age of the holder's oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
+    /// For how long no standby has confirmed the commits of the holder's present lease.
+    pub standby_lag_ms: u64,
     /// The cells that exist according to a served directory shard.
     pub registered_cells: Vec<GroupId>,
     /// Whether a served directory shard may lack cells, because of a forced recovery.
     pub is_registration_pending: bool,
     /// The holders of each archive partition of a cell that has a batch.
     pub archive_holders: Vec<ArchiveHolders>,
+}
+
+/// A cell's standby copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyStatus {
+    /// The cell.
+    pub group: GroupId,
+    /// The lease number and index of the last entry.
+    pub position: (LeaseNumber, u64),
+    /// The time since it last had all that the holder had committed; `None` if not since the start.
+    pub age: Option<Duration>,
+    /// The size of its checkpoint and entries.
+    pub size_bytes: u64,
 }
 
 /// The satellites that store an archive partition.

@@ -99,10 +99,33 @@ pub enum GroupId {
 }
 
 impl GroupId {
+    /// No cell id has this bit.
+    const STANDBY_BIT: u32 = 1 << CellId::BIT_COUNT;
+
+    /// Returns the key of a cell's standby copy in logs and frames. It is the id of no group.
+    pub const fn to_standby_key(self) -> Self {
+        self.replace_standby_bit(Self::STANDBY_BIT)
+    }
+
+    /// Reverses [`Self::to_standby_key`].
+    pub const fn to_copied_group(self) -> Self {
+        self.replace_standby_bit(0)
+    }
+
+    /// Returns whether this is a result of [`Self::to_standby_key`].
+    pub const fn is_standby_key(self) -> bool {
+        matches!(self, Self::Cell { cell, .. } if cell.0 & Self::STANDBY_BIT != 0)
+    }
+
+    const fn replace_standby_bit(self, bit: u32) -> Self {
+        let Self::Cell { cell, attempt } = self else { return self };
+        Self::Cell { cell: CellId(cell.0 & !Self::STANDBY_BIT | bit), attempt }
+    }
+
     /// Returns the index of the worker that carries this group. Directory shards use worker 0, so
     /// that a satellite without cells runs one worker.
     pub const fn select_worker(self, layout: WorkerLayout) -> u8 {
-        match self {
+        match self.to_copied_group() {
             Self::Cell { cell, .. } => cell.select_worker(layout),
             Self::Directory(_) => 0,
         }

@@ -20,7 +20,7 @@ pub enum JobPool {
     PasswordHash,
     /// Reads and writes of the archive store.
     Archive,
-    /// Freeing the memory of retired replicas.
+    /// Freeing the memory of retired replicas, and decoding standby copies.
     Cleanup,
 }
 

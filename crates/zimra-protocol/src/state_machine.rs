@@ -34,6 +34,11 @@ pub trait StateMachine: Send + 'static {
     /// Applies a committed command. It may panic if the command does not decode.
     fn apply_command(&mut self, command: &Bytes) -> Self::Output;
 
+    /// Returns whether the group's holder should feed a standby copy of this state.
+    fn needs_standby(&self) -> bool {
+        false
+    }
+
     /// Returns the command that a forced recovery commits before any other. It tells the state that
     /// committed commands after its last one may have been lost.
     fn encode_data_loss(&self) -> Option<Bytes> {

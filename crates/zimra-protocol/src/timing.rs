@@ -23,7 +23,15 @@ pub const MAX_FAILURE_TIMEOUT: Duration = ANSWER_LIMIT.saturating_sub(ELECTION_D
 pub const USUAL_FAILOVER_DURATION: Duration =
     ELECTION_TIMEOUT.saturating_add(HEARTBEAT_INTERVAL.saturating_mul(3));
 
+/// The longest time between two batches of entries for a cell's standby copy.
+pub const STANDBY_INTERVAL: Duration = Duration::from_secs(3);
+/// The age of a write that a standby copy may lack in a healthy cluster.
+pub const MAX_STANDBY_LAG: Duration = Duration::from_secs(5);
+
 const _: () = {
+    assert!(
+        STANDBY_INTERVAL.as_millis() + FAILOVER_TIMEOUT.as_millis() < MAX_STANDBY_LAG.as_millis()
+    );
     let (heartbeat_ms, election_ms) =
         (HEARTBEAT_INTERVAL.as_millis(), ELECTION_TIMEOUT.as_millis());
     let lease_ms = election_ms - LEASE_MARGIN.as_millis();

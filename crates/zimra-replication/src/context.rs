@@ -12,7 +12,7 @@ use zimra_protocol::{
 };
 
 use crate::catch_up::CatchUp;
-use crate::checkpoint::{CheckpointSender, CheckpointWriter};
+use crate::checkpoint::{CheckpointSender, CheckpointWriter, Pacer};
 use crate::confirmation::RetiredLeases;
 use crate::disk::{Completion, Disk};
 use crate::heartbeat_grid::HeartbeatGrid;
@@ -22,7 +22,7 @@ use crate::message::{Epoch, GroupMessage, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::tombstones::{Tombstone, Tombstones};
-use crate::{CandidateRanker, Config, Event, WallClock, WitnessSorter};
+use crate::{CandidateRanker, Config, Event, StandbyPolicy, WallClock, WitnessSorter};
 
 pub(crate) struct Context<M: StateMachine> {
     pub(crate) config: Config,
@@ -57,6 +57,9 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
     pub(crate) checkpoint_writer: CheckpointWriter,
+    pub(crate) standby_policy: Option<StandbyPolicy>,
+    /// Spreads the batches that are due for standbys over several turns.
+    pub(crate) shipping_pacer: Pacer,
     pub(crate) events: VecDeque<Event<M>>,
     random: ChaCha8Rng,
     last_id: u64,
@@ -98,6 +101,11 @@ impl<M: StateMachine> Context<M> {
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),
             checkpoint_writer: CheckpointWriter::new(&config),
+            standby_policy: None,
+            shipping_pacer: Pacer::new(
+                config.staging_bytes_per_second,
+                config.checkpoint_turn_bytes,
+            ),
             events: VecDeque::new(),
             config,
             random,

@@ -26,6 +26,11 @@ impl HeartbeatGrid {
         (time.0 + self.offset_us) / self.interval_us
     }
 
+    /// Returns the first point of the grid after `time`.
+    pub(crate) fn round_up(self, time: MonotonicTime) -> MonotonicTime {
+        MonotonicTime((self.get_index(time) + 1) * self.interval_us - self.offset_us)
+    }
+
     /// Returns the time of the heartbeat that follows one at `now`. Off the grid, it is up to a tenth
     /// of the interval early: leases need no gap to be longer, and timeouts count heartbeats.
     pub(crate) fn get_next_heartbeat(self, now: MonotonicTime) -> MonotonicTime {

@@ -14,6 +14,7 @@
 //! - Heartbeats and read leases are per pair of engines, not per group (`lease_grants.rs`).
 //! - A planned transfer takes one message and waits for no disk (`replica/transfer.rs`).
 //! - Learners are volatile state of the leader, not log entries (`replica/placement.rs`).
+//! - A standby stores the committed log for an operator, and is no member (`standby/mod.rs`).
 
 mod api;
 mod catch_up;
@@ -36,6 +37,7 @@ mod peers;
 mod record;
 mod recovery_term;
 mod replica;
+mod standby;
 mod sync_lag;
 #[cfg(test)]
 mod tests;
@@ -54,3 +56,6 @@ pub use engine::Engine;
 pub use health::{Health, ProbeAnswer};
 pub use image::encode_replica_image;
 pub use record::has_log_entries;
+pub use standby::{
+    DomainSelector, StandbyCheckpoint, StandbyContent, StandbyPolicy, StandbySelector,
+};

@@ -11,6 +11,7 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 use crate::Health;
 use crate::log::{Entry, Position, Term};
 use crate::membership::{Membership, ReplicaId, Satellites};
+use crate::standby::StandbyMessage;
 use crate::tombstones::History;
 
 const WIRE_VERSION: u8 = 1;
@@ -164,6 +165,7 @@ pub(crate) enum GroupMessage {
         /// Whether the sender has a complete replica that knows a holder.
         is_live: bool,
     },
+    Standby(StandbyMessage),
 }
 
 /// The leader's commit state.
@@ -261,7 +263,7 @@ pub(crate) struct Transfer {
 }
 
 /// The log position that a checkpoint represents.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader {
     pub(crate) position: Position,
     pub(crate) membership: Membership,
@@ -332,6 +334,9 @@ impl GroupMessage {
             }
             Self::Stream(StreamMessage { part: Some(StreamPart::Begin(header)), .. }) => {
                 header.position.index.max(header.position.term)
+            }
+            Self::Standby(StandbyMessage::Entries { entries, .. }) => {
+                entries.iter().map(|entry| entry.term).max().unwrap_or(0)
             }
             _ => 0,
         }

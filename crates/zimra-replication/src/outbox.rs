@@ -41,7 +41,7 @@ impl Outbox {
 
     pub(crate) fn send(&mut self, to: SatelliteId, message: &Message) {
         let priority = match message {
-            Message::Group(_, GroupMessage::Stream(_)) => Priority::Bulk,
+            Message::Group(_, GroupMessage::Stream(_) | GroupMessage::Standby(_)) => Priority::Bulk,
             _ => Priority::Control,
         };
         self.send_with_priority(to, message, priority);

@@ -59,7 +59,7 @@ impl Record {
         codec::encode(&(RECORD_VERSION, self))
     }
 
-    fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+    pub(crate) fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         match payload {
             [RECORD_VERSION, body @ ..] => codec::decode(body),
             _ => Err(DecodeError(format!("record does not have version {RECORD_VERSION}"))),

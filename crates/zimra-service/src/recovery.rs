@@ -35,7 +35,7 @@ pub struct CellReplica {
 /// What workers know of the cells that exist, or have existed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KnownCells {
-    /// Their replicas, except those of attempts that cannot have been claimed yet.
+    /// Their replicas and standby copies, except those of attempts that cannot have been claimed yet.
     pub replicas: Vec<CellReplica>,
     /// Lower bounds of the number of a cell's forced recoveries. A cell may have several.
     pub recovery_counts: Vec<(CellId, u64)>,

@@ -11,7 +11,7 @@ use clap::Parser;
 use tracing::Level;
 use zimra_sim::{
     LoadOptions, LoadScenario, Summary, simulate_archive_healing, simulate_load,
-    simulate_missed_retirement, simulate_seed, simulate_turnover,
+    simulate_missed_retirement, simulate_plane_loss, simulate_seed, simulate_turnover,
 };
 
 thread_local! {
@@ -44,6 +44,9 @@ struct Arguments {
     /// Also destroy satellites in turn, retire them, and give their slots to new ones
     #[arg(long, conflicts_with_all = ["load", "missed_retirement", "archive_healing"])]
     turnover: bool,
+    /// After the random faults, destroy a whole plane under load, and recover its cells
+    #[arg(long, conflicts_with_all = ["load", "missed_retirement", "archive_healing", "turnover"])]
+    plane_loss: bool,
     /// Run a load scenario, in which work takes time, in place of random faults
     #[arg(long, value_name = "SCENARIO")]
     load: Option<LoadScenario>,
@@ -82,6 +85,8 @@ fn main() -> ExitCode {
             simulate_missed_retirement
         } else if arguments.archive_healing {
             simulate_archive_healing
+        } else if arguments.plane_loss {
+            simulate_plane_loss
         } else if arguments.turnover {
             simulate_turnover
         } else {

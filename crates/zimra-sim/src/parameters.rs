@@ -99,9 +99,6 @@ impl Parameters {
         fault_kinds.retain(|kind| is_overlapping || *kind != FaultKind::ClusterStop);
         // It accompanies `CpuShortage`. A draw of its own would change every directed test's seed.
         fault_kinds.retain(|kind| *kind != FaultKind::CpuThrottle);
-        let locations = COORDINATES.map(|(latitude, longitude)| {
-            Location::new(latitude, longitude).expect("COORDINATES are in range")
-        });
         let handoff_targets = [Target::Owner, Target::Owner, Target::Successor, Target::Learner];
         let optional_actions = random.choose_subset(Action::VARIANTS, 0.6);
         Self {
@@ -127,7 +124,7 @@ impl Parameters {
             damages_retired_voters: false,
             archive_outages: Vec::new(),
             destroyed_count: 0,
-            locations: random.choose_subset(&locations, 0.3),
+            locations: random.choose_subset(&list_locations(), 0.3),
             user_count: random.draw_number(2..=5),
             large_group_cell_count: None,
             actions: [Action::BASE_MIX, &optional_actions].concat(),
@@ -142,6 +139,12 @@ impl Parameters {
             max_event_count: 3_000_000,
         }
     }
+}
+
+pub(crate) fn list_locations() -> [Location; COORDINATES.len()] {
+    COORDINATES.map(|(latitude, longitude)| {
+        Location::new(latitude, longitude).expect("COORDINATES are in range")
+    })
 }
 
 fn draw_fault_kinds(random: &Random, candidates: &[FaultKind]) -> Vec<FaultKind> {

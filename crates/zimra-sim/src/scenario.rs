@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use zimra_history::CheckOptions;
+use zimra_protocol::timing::MAX_STANDBY_LAG;
 
 use crate::checks::{Subject, list_unconverged};
 use crate::cluster::NetworkQuality;
 use crate::parameters::FaultMode;
 use crate::simulation::Simulation;
+use crate::workload::Ledger;
 use crate::{faults, workload};
 
 /// The time after the last fault from which no request may get a retry signal.
@@ -43,6 +45,32 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
     }
     run_phase(simulation, "reading back", workload::read_back(simulation)).await??;
     run_phase(simulation, "closing the streams", workload::close_streams(simulation)).await?;
+    wait_for_convergence(simulation).await
+}
+
+/// Destroys a plane under load, once the random faults have been repaired.
+pub(crate) async fn run_plane_loss(
+    simulation: &Rc<Simulation>,
+    ledger: &Ledger,
+) -> Result<(), String> {
+    let random = &simulation.random;
+    run_fault_phase(simulation).await?;
+    simulation.sleep_for(PHASE_TIMEOUT + random.draw_duration(0..20_000)).await;
+    let (lost_at, lost) = (simulation.get_time(), faults::destroy_plane(simulation));
+    simulation.sleep_for(random.draw_duration(0..8000)).await;
+    let recovery = async {
+        let cells = faults::recover_plane(simulation, &lost).await?;
+        let all_cells = simulation.parameters.locations.iter().map(|it| it.to_cell()).collect();
+        let now = simulation.get_time();
+        simulation.wait_until(|| ledger.has_writes_since(&all_cells, now)).await;
+        Ok::<_, String>(cells)
+    };
+    let cells = run_phase(simulation, "recovering the plane", recovery).await??;
+    simulation.sleep_for(random.draw_duration(0..10_000)).await;
+    run_phase(simulation, "finishing the writes", workload::stop_users(simulation)).await?;
+    // The last acknowledgements were on their way to their devices.
+    let loss_period = lost_at - MAX_STANDBY_LAG..=lost_at + Duration::from_secs(1);
+    ledger.read_back(&cells, loss_period).await?;
     wait_for_convergence(simulation).await
 }
 

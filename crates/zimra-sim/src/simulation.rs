@@ -16,11 +16,11 @@ use zimra_protocol::{IdCipher, Timestamp};
 use crate::checks::Checks;
 use crate::cluster::{Cluster, NetworkQuality, START_TIME};
 use crate::faults::{FaultKind, Faults};
-use crate::parameters::{FaultMode, Parameters};
+use crate::parameters::{FULL_PROFILE, FaultMode, Parameters, list_locations};
 use crate::random::Random;
 use crate::report::Report;
-use crate::scenario::run_scenario;
-use crate::workload::Workload;
+use crate::scenario::{run_plane_loss, run_scenario};
+use crate::workload::{Ledger, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -87,6 +87,23 @@ pub fn simulate_turnover(seed: u64) -> Report {
         parameters.fault_kinds.push(FaultKind::Kill);
         // The run is ten times as long, and the final reads expect lists of one page.
         parameters.max_action_interval_ms = 3000;
+    })
+}
+
+/// Runs the random faults of [`simulate_seed`], and then destroys a whole plane under load. Each cell
+/// must be restored, with every write that was over 5 s old and no id issued twice.
+pub fn simulate_plane_loss(seed: u64) -> Report {
+    let random = Random::new(seed);
+    let mut parameters = Parameters::new(&random);
+    parameters.locations = list_locations().into();
+    parameters.max_event_count *= 10;
+    let config = Arc::make_mut(&mut parameters.config);
+    // The files of lost uploads then leave the holders before the run ends.
+    config.deleted_text_retention_s = 600;
+    config.limits.account_writes = FULL_PROFILE.limits.account_writes;
+    run_simulation(seed, parameters, random, async |simulation| {
+        let ledger = Ledger::start_writers(&simulation).await?;
+        run_plane_loss(&simulation, &ledger).await
     })
 }
 

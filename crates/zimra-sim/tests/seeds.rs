@@ -6,7 +6,10 @@ use std::sync::{LazyLock, OnceLock};
 use std::{env, thread};
 
 use strum::VariantArray;
-use zimra_sim::{FaultKind, Injection, Report, Step, Target, simulate_seed, simulate_turnover};
+use zimra_sim::{
+    FaultKind, Injection, Report, Step, Target, simulate_plane_loss, simulate_seed,
+    simulate_turnover,
+};
 
 const SEED_COUNT: u64 = 120;
 const THREAD_COUNT: u64 = 4;
@@ -39,6 +42,13 @@ fn fixed_seeds_pass_while_satellites_are_destroyed_in_turn() {
     for report in (0..8).map(simulate_turnover) {
         assert!(report.violations.is_empty(), "{report}");
         assert!(report.statistics.read_back_write_count > 0, "{report}");
+    }
+}
+
+#[test]
+fn fixed_seeds_survive_the_loss_of_a_plane() {
+    for report in (0..4).map(simulate_plane_loss) {
+        assert!(report.violations.is_empty(), "{report}");
     }
 }
 

@@ -11,6 +11,7 @@ mod logging;
 mod maintenance;
 mod moderation;
 mod node;
+mod recovery;
 mod retirement;
 mod status;
 mod terminal;
@@ -52,8 +53,8 @@ enum Command {
     Admit(retirement::AdmitArguments),
     /// Invalidate old cursors and ids in a data directory that was restored from a backup
     MarkRestored(maintenance::MarkRestoredArguments),
-    /// Override a recovery that waits for a lost satellite
-    Recover(maintenance::RecoverArguments),
+    /// Recover the groups that wait for lost satellites, or for a destroyed plane
+    Recover(recovery::RecoverArguments),
     #[command(flatten)]
     Moderation(moderation::Command),
     /// Inject a fault into an emulated cluster

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use zimra_admin::{CellState, CellStatus, ClusterStatus, GroupStatus, SatelliteStatus};
+use zimra_admin::{CellState, CellStatus, ClusterStatus, GroupStatus, SatelliteStatus, Standby};
 use zimra_config::get_mismatch_advice;
 use zimra_protocol::SatelliteId;
 
@@ -43,7 +43,8 @@ impl Arguments {
             return Ok(status.healthy);
         };
         let is_wait_satisfied = self.wait_healthy.is_none() || cluster_status.await.healthy;
-        let status = admin.get_cell_status(cell).await;
+        let mut status = admin.get_cell_status(cell).await;
+        admin.add_standby(&mut status).await;
         self.print_status(&status, describe_cell)?;
         Ok(is_wait_satisfied && status.state != CellState::Unavailable)
     }
@@ -108,12 +109,15 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         )
     });
     let under_replicated = status.under_replicated.iter().map(describe_group).chain(archive_shards);
+    let lagging_standbys = (status.lagging_standbys.iter())
+        .map(|group| format!("{}: standby {}", group.name, describe_standby(group.standby)));
     for (label, problems) in [
         ("unreachable", errors.collect::<Vec<_>>()),
         ("misconfigured", mismatches.collect()),
         ("unavailable", describe_groups(&status.unavailable)),
         ("unregistered", status.unregistered.iter().map(ToString::to_string).collect()),
         ("under-replicated", under_replicated.collect()),
+        ("lagging standbys", lagging_standbys.collect()),
         ("faults", faults.collect()),
         ("late handoffs", describe_groups(&status.late_handoffs)),
     ] {
@@ -156,12 +160,23 @@ fn describe_cell(status: &CellStatus) -> Vec<String> {
         status.replicas.iter().map(|voter| format_row("replica", describe_satellite(voter))),
     );
     lines.extend([
+        format_row("standby", describe_standby(status.standby)),
         format_row("staging", format_ids(&status.learners)),
         format_row("unreachable", format_ids(&status.unreachable)),
         format_row("scheduled owner", status.scheduled_owner),
         format_row("next handoff", format_args!("in {:.1} s", status.next_handoff_ms as f64 / 1e3)),
     ]);
     lines
+}
+
+fn describe_standby(standby: Option<Standby>) -> String {
+    match standby {
+        None => "none".to_owned(),
+        Some(Standby { satellite, lag_ms: None }) => format!("{satellite}, of unknown age"),
+        Some(Standby { satellite, lag_ms: Some(lag_ms) }) => {
+            format!("{satellite}, {:.1} s behind", lag_ms as f64 / 1e3)
+        }
+    }
 }
 
 fn describe_satellite(satellite: &SatelliteStatus) -> String {

@@ -72,6 +72,7 @@ class Outage:
 
         cell = cluster.get_status(format_target("Dhaka"))
         replica_ids = {it["id"] for it in [cell["owner"], *cell["replicas"], *cell["learners"]]}
+        replica_ids.add(cell["standby"]["satellite"])
         other_ids = {it["id"] for it in cluster.get_status()["satellites"]} - replica_ids
         for replica_id in replica_ids:
             cluster.kill_satellite(replica_id)

@@ -8,7 +8,7 @@ use zimra_protocol::{CellId, LeaseNumber, SatelliteId, Timestamp};
 
 use super::group::{serialize_cell, summarize_groups};
 use super::{
-    GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus,
+    GroupName, GroupStatus, RECHECK_COUNT, RECHECK_INTERVAL, Reports, SatelliteStatus, Standby,
     is_unreachable,
 };
 use crate::AdminClient;
@@ -48,10 +48,14 @@ pub struct CellStatus {
     pub unreachable: Vec<SatelliteId>,
     /// See [`GroupStatus::is_rolled_back`].
     pub is_rolled_back: bool,
+    /// The copy outside the plane of the voters. Only [`AdminClient::add_standby`] sets it.
+    pub standby: Option<Standby>,
     /// The satellite that should hold the lease now.
     pub scheduled_owner: SatelliteId,
     /// The time until the next scheduled handoff.
     pub next_handoff_ms: u64,
+    #[serde(skip)]
+    pub(super) group: Option<GroupStatus>,
 }
 
 impl AdminClient {
@@ -66,6 +70,7 @@ impl AdminClient {
             }
             _ => CellState::Unavailable,
         };
+        let known_group = group.clone();
         let group =
             group.unwrap_or_else(|| GroupStatus::from_missing_voters(GroupName::Cell(cell), &[]));
         let mut replicas = group.voters;
@@ -88,6 +93,8 @@ impl AdminClient {
             learners: group.learners,
             unreachable: group.unreachable,
             is_rolled_back: group.is_rolled_back,
+            standby: None,
+            group: known_group,
             scheduled_owner: tenures[0].owner,
             next_handoff_ms: (tenures[0].end - now).as_millis() as u64,
         }

@@ -28,7 +28,8 @@ pub struct ClusterStatus {
     /// The cluster's identity.
     pub cluster_id: String,
     /// Whether no satellite is unreachable, is misconfigured or has a fault, every group is served
-    /// and registered, no group or archive shard is under-replicated, and no outbox entry is older than 10 s.
+    /// and registered, no group or archive shard is under-replicated, no standby copy lags,
+    /// and no outbox entry is older than 10 s.
     pub healthy: bool,
     /// The number of cells.
     pub cell_count: usize,
@@ -49,6 +50,8 @@ pub struct ClusterStatus {
     pub required_host_count: usize,
     /// The archive shards that are not known to have three current copies.
     pub under_replicated_archive_shards: Vec<ArchiveShardStatus>,
+    /// The served cells without a copy outside their plane that has every write over 5 s old.
+    pub lagging_standbys: Vec<GroupStatus>,
     /// The faults that satellites report.
     pub faults: Vec<SatelliteFault>,
     /// The cells that another satellite than the scheduled owner serves.
@@ -84,6 +87,7 @@ impl ClusterStatus {
             && self.unregistered.is_empty()
             && self.under_replicated.is_empty()
             && self.under_replicated_archive_shards.is_empty()
+            && self.lagging_standbys.is_empty()
             && self.faults.is_empty()
             && self.outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS
     }
@@ -105,10 +109,11 @@ impl AdminClient {
     pub(crate) async fn fetch_status_and_reports(&self) -> (ClusterStatus, Reports) {
         let start = Timestamp::from(SystemTime::now());
         let mut reports = self.fetch_reports(self.list_satellites(), ReplicaFilter::All).await;
-        let groups = self.collect_groups(&reports).await;
+        let mut groups = self.collect_groups(&reports).await;
         let late_handoffs = groups.iter().filter(|it| self.is_handoff_late(it, start, &reports));
         let late_handoffs = late_handoffs.cloned().collect();
         let unregistered = self.collect_unregistered(&groups, &reports).await;
+        self.assign_standbys(&mut groups, &reports).await;
         self.recheck_missed_batches(&mut reports).await;
         let select_groups = |predicate: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
             groups.iter().filter(|group| predicate(group)).cloned().collect()
@@ -150,6 +155,7 @@ impl AdminClient {
             under_replicated,
             required_host_count,
             under_replicated_archive_shards,
+            lagging_standbys: select_groups(&GroupStatus::lacks_standby),
             faults,
             late_handoffs,
             outbox_age_ms,

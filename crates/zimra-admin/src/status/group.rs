@@ -8,7 +8,7 @@ use zimra_orbit::Schedule;
 use zimra_protocol::admin::ReplicaStatus;
 use zimra_protocol::{CellId, GroupId, LeaseNumber, SatelliteId};
 
-use super::{COPY_COUNT, QUORUM_SIZE, Reports};
+use super::{COPY_COUNT, QUORUM_SIZE, Reports, Standby};
 
 /// A replication group, as operators name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -67,6 +67,11 @@ pub struct GroupStatus {
     pub plane_count: usize,
     /// The age of the oldest undelivered outbox entry.
     pub outbox_age_ms: u64,
+    /// The standby copy of a cell, if a reachable satellite has one.
+    pub standby: Option<Standby>,
+    /// For how long no standby has confirmed the commits of the holder's present lease.
+    #[serde(skip)]
+    pub(crate) unconfirmed_commit_age_ms: u64,
     /// The source of this status.
     #[serde(skip)]
     pub(crate) newest_replica: Option<(SatelliteId, GroupId)>,
@@ -99,6 +104,8 @@ impl GroupStatus {
             host_count: 0,
             plane_count: 0,
             outbox_age_ms: 0,
+            standby: None,
+            unconfirmed_commit_age_ms: 0,
             newest_replica: None,
         }
     }
@@ -145,6 +152,8 @@ impl GroupStatus {
             host_count: hosts.len(),
             plane_count: planes.len(),
             outbox_age_ms: replica.outbox_age_ms,
+            standby: None,
+            unconfirmed_commit_age_ms: replica.standby_lag_ms,
             newest_replica: Some((satellite, replica.group)),
         }
     }
@@ -205,6 +214,7 @@ mod tests {
         let create_report = |&satellite: &SatelliteId| {
             let replica = ReplicaStatus {
                 archive_holders: Vec::new(),
+                standby_lag_ms: 0,
                 group: GroupId::Directory(0),
                 lease_number: 2,
                 holder: Some(voters[0]),
@@ -220,6 +230,7 @@ mod tests {
                 is_registration_pending: false,
             };
             let status = NodeStatus {
+                standby_copies: Vec::new(),
                 compared_archive_peers: Vec::new(),
                 histograms: Default::default(),
                 satellite,

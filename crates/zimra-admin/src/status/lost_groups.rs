@@ -9,7 +9,7 @@ use zimra_orbit::Schedule;
 use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
 use zimra_protocol::{GroupId, SatelliteId};
 
-use super::{COPY_COUNT, GroupName, GroupStatus, Reports};
+use super::{COPY_COUNT, GroupName, GroupStatus, Reports, list_standby_copies};
 use crate::AdminClient;
 
 impl AdminClient {
@@ -21,6 +21,7 @@ impl AdminClient {
         groups: &mut BTreeMap<GroupName, GroupStatus>,
     ) {
         let cells = list_replicas(reports).flat_map(|replica| &replica.registered_cells).copied();
+        let cells = cells.chain(list_standby_copies(reports).map(|(_, copy)| copy.group));
         let shards = (0..self.cluster.config.directory_shard_count).map(GroupId::Directory);
         let missing = shards.chain(cells).filter(|group| !groups.contains_key(&(*group).into()));
         let unserved = groups.values().filter(|group| group.holder.is_none());

@@ -6,6 +6,7 @@ mod group;
 mod lost_groups;
 mod registration;
 mod satellite_faults;
+mod standby;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -19,6 +20,8 @@ pub use self::cluster::ClusterStatus;
 pub use self::group::{GroupName, GroupStatus, serialize_cell};
 pub use self::satellite_faults::{ArchiveShardStatus, SatelliteFault};
 pub(crate) use self::satellite_faults::{MISSED_BATCH_GAUGE, STALLED_BATCH_GAUGE};
+pub use self::standby::Standby;
+pub(crate) use self::standby::list_standby_copies;
 use crate::AdminClient;
 
 /// The number of copies of a group or an archive shard.

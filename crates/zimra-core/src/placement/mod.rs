@@ -6,4 +6,5 @@ pub(crate) mod impairment;
 pub(crate) mod leases;
 pub(crate) mod link_probes;
 pub(crate) mod planner;
+pub(crate) mod standby;
 pub(crate) mod witnesses;

@@ -11,7 +11,7 @@ const MAX_BURST: Duration = Duration::from_millis(4);
 const MIN_COST_BYTES: u64 = 512;
 
 #[derive(Clone)]
-pub(super) struct Pacer {
+pub(crate) struct Pacer {
     bytes_per_second: u64,
     max_turn_bytes: u64,
     ready_at: MonotonicTime,
@@ -19,7 +19,7 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub(super) fn new(bytes_per_second: u64, max_turn_bytes: u64) -> Self {
+    pub(crate) fn new(bytes_per_second: u64, max_turn_bytes: u64) -> Self {
         Self {
             bytes_per_second: bytes_per_second.max(1),
             max_turn_bytes: max_turn_bytes.max(1),
@@ -28,20 +28,20 @@ impl Pacer {
         }
     }
 
-    pub(super) fn begin_turn(&mut self) {
+    pub(crate) fn begin_turn(&mut self) {
         self.turn_bytes = 0;
     }
 
     /// Returns when enough time has accumulated to be worth a wake-up.
-    pub(super) fn get_wake_time(&self) -> MonotonicTime {
+    pub(crate) fn get_wake_time(&self) -> MonotonicTime {
         self.ready_at + MAX_BURST / 4
     }
 
-    pub(super) fn is_ready(&self, now: MonotonicTime) -> bool {
+    pub(crate) fn is_ready(&self, now: MonotonicTime) -> bool {
         self.ready_at <= now && self.turn_bytes < self.max_turn_bytes
     }
 
-    pub(super) fn consume(&mut self, now: MonotonicTime, size_bytes: u64) {
+    pub(crate) fn consume(&mut self, now: MonotonicTime, size_bytes: u64) {
         let cost_bytes = size_bytes.max(MIN_COST_BYTES);
         self.turn_bytes += cost_bytes;
         self.ready_at = self.ready_at.max(now - MAX_BURST)

@@ -25,6 +25,8 @@ const WINDOW_BYTES: u64 = 1 << 20;
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 const MAX_STREAM_COUNT: usize = 32;
 const MAX_STREAMS_PER_DESTINATION: usize = 8;
+/// Leaves most streams to future voters.
+const MAX_STANDBY_STREAM_COUNT: usize = 8;
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 
 fn measure_part(part: &StreamPart) -> u64 {
@@ -65,11 +67,12 @@ impl Stream {
             || (self.chunks.is_some() && self.window_bytes < self.max_window_bytes)
     }
 
-    /// Returns whether this stream goes before `other`: a needed voter goes first, and a group gets
-    /// one new copy before the next, since sharing the rate would delay both.
+    /// Returns whether this stream goes before `other`: a needed voter goes first and a standby last, and
+    /// a group gets one new copy before the next, since sharing the rate would delay both.
     fn has_precedence_over(&self, other: &Self) -> bool {
-        (self.is_early, self.id) < (other.is_early, other.id)
-            && (self.group == other.group || self.is_early != other.is_early)
+        let get_class = |it: &Self| (it.is_early, it.group.is_standby_key());
+        (get_class(self), self.id) < (get_class(other), other.id)
+            && (self.group == other.group || get_class(self) != get_class(other))
     }
 
     fn send(&mut self, now: MonotonicTime, outbox: &mut Outbox, part: Option<StreamPart>) {
@@ -186,6 +189,11 @@ impl CheckpointSender {
         Some((group, to))
     }
 
+    pub(crate) fn can_start_standby_stream(&self) -> bool {
+        self.streams.iter().filter(|it| it.group.is_standby_key()).count()
+            < MAX_STANDBY_STREAM_COUNT
+    }
+
     pub(crate) fn start_stream(
         &mut self,
         now: MonotonicTime,
@@ -207,7 +215,7 @@ impl CheckpointSender {
             round: 0,
             responded_at: now,
             query_at: now + QUERY_INTERVAL,
-            is_early: false,
+            is_early: group.is_standby_key(),
             early_pacer: self.early_pacer.clone(),
         });
     }

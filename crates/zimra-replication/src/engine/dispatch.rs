@@ -168,6 +168,7 @@ impl<M: StateMachine> Engine<M> {
             GroupMessage::Append(_)
                 | GroupMessage::VoteRequest(_)
                 | GroupMessage::Stream(_)
+                | GroupMessage::Standby(_)
                 | GroupMessage::RecordTerm { .. }
                 | GroupMessage::VoterAnnouncement { .. }
         );
@@ -182,6 +183,9 @@ impl<M: StateMachine> Engine<M> {
                 .context
                 .checkpoint_sender
                 .handle_response(now, stream_id, outcome, is_stalled);
+        }
+        if group.is_standby_key() {
+            return self.handle_standby_message(from, group, message);
         }
         if !self.replicas.contains_key(&group) {
             return self.handle_without_replica(sender, group, message);
@@ -201,7 +205,7 @@ impl<M: StateMachine> Engine<M> {
             }
             GroupMessage::Transfer(transfer) => replica.handle_transfer(context, from, transfer),
             GroupMessage::Stream(message) => replica.handle_stream_message(context, from, message),
-            GroupMessage::StreamResponse { .. } => {}
+            GroupMessage::StreamResponse { .. } | GroupMessage::Standby(_) => {}
             GroupMessage::LeaseQuery { term } => replica.handle_lease_query(context, from, term),
             GroupMessage::LeaseEnded { term } => replica.handle_resignation(context, term),
             GroupMessage::Conflict { history } => replica.handle_conflict(context, history),

@@ -6,6 +6,7 @@ mod fixed_groups;
 mod prefetch;
 mod probes;
 mod recorded_position;
+mod standby;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use crate::log::MAX_UNSYNCED_TERM_COUNT;
 use crate::record::{self, Stored};
 use crate::recovery_term::count_recoveries;
 use crate::replica::{Replica, select_arbiters};
+use crate::standby::StandbyStore;
 use crate::tombstones::{History, Tombstone};
 use crate::{
     CandidateRanker, Config, Event, GroupStatus, Health, LeaseHint, Outgoing, Placement,
@@ -42,6 +44,7 @@ const LOST_HOST_SATELLITE_COUNT: usize = 3;
 pub struct Engine<M: StateMachine> {
     context: Context<M>,
     replicas: FxHashMap<GroupId, Box<Replica<M>>>,
+    standby_store: StandbyStore,
     dirty_groups: Vec<GroupId>,
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,
@@ -74,6 +77,7 @@ impl<M: StateMachine> Engine<M> {
         let mut engine = Self {
             context: Context::new(config, satellite, seed, now),
             replicas: FxHashMap::default(),
+            standby_store: StandbyStore::default(),
             dirty_groups: Vec::new(),
             timers: BTreeSet::new(),
             next_peer_sweep_at: now,
@@ -95,6 +99,10 @@ impl<M: StateMachine> Engine<M> {
                     "the log of {group:?} has valid checksums, but does not decode: {error}"
                 ))
             };
+            if group.is_standby_key() {
+                engine.standby_store.load_copy(now, group, payloads).map_err(describe_error)?;
+                continue;
+            }
             match record::replay(group, payloads).map_err(describe_error)? {
                 (term, Stored::Replica(stored)) => {
                     let replica = Replica::from_disk(&mut engine.context, group, term, *stored);
@@ -276,10 +284,13 @@ impl<M: StateMachine> Engine<M> {
         self.context.probe_idle_disk(true);
     }
 
-    /// Rewrites the group's replica or tombstone, so that its older records can be discarded.
+    /// Rewrites the group's replica, tombstone or standby copy, so that its older records can be discarded.
     pub fn request_checkpoint(&mut self, group: GroupId) {
         match self.context.tombstones.get(group).cloned() {
             Some(tombstone) => self.context.write_tombstone(group, tombstone),
+            None if group.is_standby_key() => {
+                self.standby_store.request_rewrite(&mut self.context, group);
+            }
             None => _ = self.update_replica(group, |replica, _| replica.request_checkpoint()),
         }
     }

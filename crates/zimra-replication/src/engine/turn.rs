@@ -37,6 +37,8 @@ impl<M: StateMachine> Engine<M> {
         for &group in due_groups.iter().flatten() {
             self.update_replica(group, |replica, _| replica.start_catch_up());
         }
+        self.context.shipping_pacer.begin_turn();
+        self.standby_store.sweep_copies(&mut self.context);
         let mut groups = std::mem::take(&mut self.dirty_groups);
         let prefetch = |engine: &Self, it: &[GroupId]| engine.prefetch_replicas(it.iter().copied());
         process_in_batches(self, &mut groups, prefetch, |engine, group| {
@@ -74,6 +76,7 @@ impl<M: StateMachine> Engine<M> {
             grant_timeout,
             self.next_confirmation_request_at,
             (!context.disk.is_idle()).then(|| context.now + context.config.get_watchdog_interval()),
+            self.standby_store.get_deadline(),
             context.checkpoint_sender.get_deadline(),
             context.checkpoint_writer.get_deadline(&context.disk),
         ];
@@ -195,8 +198,10 @@ impl<M: StateMachine> Engine<M> {
             return;
         }
         while let Some(group) = context.checkpoint_writer.get_next_group(context.now) {
-            let replica = self.replicas.get_mut(&group);
-            let chunk = replica.and_then(|replica| replica.write_next_chunk(context));
+            let chunk = match self.replicas.get_mut(&group) {
+                Some(replica) => replica.write_next_chunk(context),
+                None => self.standby_store.write_next_chunk(context, group),
+            };
             context.checkpoint_writer.record_step(context.now, &context.disk, chunk);
         }
     }

@@ -10,6 +10,7 @@ use zimra_protocol::{MonotonicTime, SatelliteId, StateMachine};
 
 use super::{Replica, RoleState};
 use crate::Event;
+use crate::checkpoint::receive_part;
 use crate::context::Context;
 use crate::log::Position;
 use crate::message::{CheckpointHeader, GroupMessage, StreamMessage, StreamOutcome, StreamPart};
@@ -35,7 +36,7 @@ impl<M: StateMachine> Replica<M> {
         from: SatelliteId,
         message: StreamMessage,
     ) {
-        let StreamMessage { stream_id, receiver, round, sequence, part } = message;
+        let StreamMessage { stream_id, receiver, .. } = message;
         let mut expected_sequence = 0;
         if let Some(installation) = &mut self.installation
             && installation.stream_id == stream_id
@@ -43,27 +44,16 @@ impl<M: StateMachine> Replica<M> {
             installation.received_at = context.now;
             expected_sequence = installation.next_sequence;
         }
-        let outcome = match part {
-            _ if receiver != self.member.replica => StreamOutcome::Refused,
-            _ if sequence > expected_sequence => {
-                StreamOutcome::Missing { round, sequence: expected_sequence }
-            }
-            Some(part) if sequence == expected_sequence => {
-                let is_accepted = match part {
-                    StreamPart::Begin(header) => {
-                        self.begin_installation(context, from, stream_id, header)
-                    }
-                    _ if sequence == 0 => false,
-                    StreamPart::Chunk(chunk) => self.install_chunk(context, chunk),
-                    StreamPart::End => self.finish_installation(context),
-                };
-                if is_accepted {
-                    StreamOutcome::Synced { part_count: sequence + 1 }
-                } else {
-                    StreamOutcome::Refused
+        let outcome = if receiver == self.member.replica {
+            receive_part(message, expected_sequence, |part| match part {
+                StreamPart::Begin(header) => {
+                    self.begin_installation(context, from, stream_id, header)
                 }
-            }
-            _ => StreamOutcome::Synced { part_count: expected_sequence },
+                StreamPart::Chunk(chunk) => self.install_chunk(context, chunk),
+                StreamPart::End => self.finish_installation(context),
+            })
+        } else {
+            StreamOutcome::Refused
         };
         self.send_after_sync(
             context,
@@ -116,18 +106,28 @@ impl<M: StateMachine> Replica<M> {
 
     fn finish_installation(&mut self, context: &mut Context<M>) -> bool {
         let Some(installation) = self.installation.take() else { return false };
-        let group = self.group;
         self.abandon_proposals(context, 0);
-        self.write_checkpoint_end(context);
-        if let Some(state) = self.replace_state(installation.header, installation.state) {
-            context.emit(Event::ReplicaRemoved { group, state });
-        }
-        let checkpoint_bytes = self.storage.checkpoint_bytes;
-        context.emit(Event::ReplicaInstalled { group, checkpoint_bytes });
+        self.complete_checkpoint(context, installation.header, installation.state);
         if let RoleState::Follower { leader } = self.role {
             self.respond_to_leader(context, leader, self.term, Ok(self.commit));
         }
         true
+    }
+
+    /// Adopts `state`, all of whose chunks have been written.
+    pub(super) fn complete_checkpoint(
+        &mut self,
+        context: &mut Context<M>,
+        header: CheckpointHeader,
+        state: M,
+    ) {
+        let group = self.group;
+        self.write_checkpoint_end(context);
+        if let Some(state) = self.replace_state(header, state) {
+            context.emit(Event::ReplicaRemoved { group, state });
+        }
+        let checkpoint_bytes = self.storage.checkpoint_bytes;
+        context.emit(Event::ReplicaInstalled { group, checkpoint_bytes });
     }
 
     pub(super) fn cancel_installation(&mut self, context: &mut Context<M>) {

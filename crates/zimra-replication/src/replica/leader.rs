@@ -19,6 +19,7 @@ use crate::log::{Entry, Payload, Position, Term};
 use crate::membership::Member;
 use crate::message::{AppendResponse, Notice};
 use crate::peers::Peers;
+use crate::standby::Shipper;
 use crate::tombstones::History;
 use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 
@@ -51,6 +52,7 @@ pub(super) struct Leader {
     pub(super) resign_at: Option<MonotonicTime>,
     /// Set in a fixed group, and in the term of a forced recovery.
     pub(super) announcement: Option<Box<TermAnnouncement>>,
+    pub(super) shipper: Shipper,
     catch_up: CatchUpState,
     /// Until this time, [`CONGESTED_BACKLOG_BYTES`] applies.
     congested_until: MonotonicTime,
@@ -92,6 +94,7 @@ impl<M: StateMachine> Replica<M> {
             is_by_transfer: by_transfer,
             resign_at: None,
             announcement,
+            shipper: Shipper::new(context.now),
             catch_up: CatchUpState::Idle,
             congested_until: MonotonicTime(0),
             is_readable_awaited: Cell::new(true),
@@ -413,11 +416,12 @@ impl<M: StateMachine> Replica<M> {
         only_follower: Option<SatelliteId>,
     ) -> bool {
         let RoleState::Leader(leader) = &self.role else { return false };
-        let unneeded_index = leader.followers.iter().map(Progress::get_unneeded_index).min();
+        let unneeded_index = (leader.followers.iter().map(Progress::get_unneeded_index))
+            .fold(leader.shipper.retained_index, u64::min);
         if leader.catch_up == CatchUpState::Due {
             self.write_commit(context);
         }
-        self.compact_log(context, unneeded_index.unwrap_or(u64::MAX));
+        self.compact_log(context, unneeded_index);
 
         let commit = self.describe_commit();
         let source = Source { group: self.group, term: self.term, log: &self.log, commit };

@@ -20,6 +20,7 @@ mod quorum_choice;
 mod recorded_position;
 mod resignation;
 mod send_window;
+mod standby;
 mod storage;
 mod transfer;
 mod witnesses;
@@ -289,6 +290,7 @@ impl<M: StateMachine> Replica<M> {
         }
         // Each step may change the role for the steps after it.
         let deadlines = [
+            self.advance_shipping(context),
             self.advance_leader(context, is_heartbeat_due),
             self.announce_term(context),
             self.advance_transfer(context),

@@ -13,6 +13,8 @@ use crate::cluster::Cluster;
 
 /// The cell and partition number in an archive key.
 const PARTITION_BYTES: Range<usize> = 2..10;
+/// The longest version and sequence number, the length of an empty list, and a checksum.
+const EMPTY_CHUNK_BYTES: usize = 25;
 
 /// A partition, as its cell records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,6 +23,8 @@ pub(crate) struct ArchivedPartition {
     pub(crate) number: u32,
     pub(crate) version: u64,
     pub(crate) holders: [SatelliteId; 3],
+    /// Whether the cell has had a forced recovery.
+    is_recovered: bool,
 }
 
 fn get_first_holders(cluster: &Cluster, cell: CellId, number: u32) -> [SatelliteId; 3] {
@@ -33,7 +37,8 @@ fn list_cell_partitions(cluster: &Cluster, state: &CellState) -> Vec<ArchivedPar
     Vec::from_iter(partitions.map(|(number, partition)| {
         let holders = state.streams.find_membership(number).map(|it| it.holders);
         let holders = holders.unwrap_or_else(|| get_first_holders(cluster, state.cell, number));
-        ArchivedPartition { cell: state.cell, number, version: partition.version, holders }
+        let (cell, is_recovered) = (state.cell, state.streams.gaps.count_recoveries() > 0);
+        ArchivedPartition { cell, number, version: partition.version, holders, is_recovered }
     }))
 }
 
@@ -94,7 +99,7 @@ pub(crate) fn check_archive_holders(cluster: &Cluster) -> Result<(), String> {
 }
 
 fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<(), String> {
-    let mut holders = BTreeMap::new();
+    let (mut holders, mut recovered_cells) = (BTreeMap::new(), BTreeSet::new());
     for partition in list_archived_partitions(cluster) {
         partition.check_spread(cluster)?;
         let is_stored = |holder: &SatelliteId| partition.is_stored_on(cluster, *holder);
@@ -102,6 +107,7 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
             return Err(format!("a holder of {partition:?} lacks its version"));
         }
         holders.insert((partition.cell, partition.number), partition.holders);
+        recovered_cells.extend(partition.is_recovered.then_some(partition.cell));
     }
     let archives = || cluster.satellites.iter().map(|(id, satellite)| (*id, &satellite.archive));
     let stores = Vec::from_iter(archives().map(|(id, archive)| (id, archive.store.lock_entries())));
@@ -118,6 +124,12 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
         let key_text = key.escape_ascii();
         let (fields, _) = key[PARTITION_BYTES].as_chunks();
         let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
+        // A lost batch leaves its index entries and empty chunks, which a later holder has never had.
+        let is_empty_chunk =
+            key[1] == b'r' && values.values().all(|it| it.len() <= EMPTY_CHUNK_BYTES);
+        if recovered_cells.contains(&cell) && (b"tk".contains(&key[1]) || is_empty_chunk) {
+            continue;
+        }
         let expected = holders.get(&(cell, number)).copied();
         let expected =
             BTreeSet::from(expected.unwrap_or_else(|| get_first_holders(cluster, cell, number)));

@@ -9,6 +9,7 @@ use zimra_replication::{GroupStatus, Role};
 use zimra_social::outbox::DeliveryClass;
 
 use super::archive::check_archive_copies;
+use super::standby::check_standby;
 use crate::cluster::Cluster;
 
 /// The gauges that are zero on a worker without clients.
@@ -22,6 +23,7 @@ const MIN_IDLE_SLEEP: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
     Group(GroupId),
+    Standby(GroupId),
     Worker(WorkerAddress),
     Archive,
 }
@@ -34,6 +36,11 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
     for shard in 0..cluster.config.directory_shard_count {
         groups.entry(GroupId::Directory(shard)).or_default();
     }
+    let cells = groups.iter().filter(|(group, _)| matches!(group, GroupId::Cell { .. }));
+    let standbys = Vec::from_iter(cells.map(|(&group, replicas)| {
+        let result = find_holder(replicas).and_then(|holder| check_standby(cluster, group, holder));
+        (Subject::Standby(group), result)
+    }));
     let groups = groups.into_iter().map(|(group, replicas)| {
         let result = check_group(cluster, group, &replicas).map_err(|reason| {
             let statuses = replicas.iter().map(|(satellite, (_, status))| (satellite.0, status));
@@ -45,7 +52,7 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
         .list_cores()
         .map(|(address, core)| (Subject::Worker(address), check_idle(cluster, address, core)));
     let archive = (Subject::Archive, check_archive_copies(cluster));
-    let results = groups.chain(workers).chain([archive]);
+    let results = groups.chain(standbys).chain(workers).chain([archive]);
     results.filter_map(|(subject, result)| Some((subject, result.err()?))).collect()
 }
 
@@ -163,7 +170,8 @@ fn check_idle(cluster: &Cluster, address: WorkerAddress, core: &NodeCore) -> Res
         return Err(format!("{name} is {}", metrics[name]));
     }
     let sleep = cluster.find_next_turn_time(address).map(|time| time - cluster.get_time());
-    if core.list_groups().is_empty() && sleep.is_some_and(|sleep| sleep < MIN_IDLE_SLEEP) {
+    let has_state = !core.list_groups().is_empty() || metrics["standby_copies"] > 0;
+    if !has_state && sleep.is_some_and(|sleep| sleep < MIN_IDLE_SLEEP) {
         return Err(format!("a worker without replicas has a timer in {sleep:?}"));
     }
     Ok(())

@@ -8,9 +8,11 @@ use memchr::memmem;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zimra_core::NodeCore;
+use zimra_protocol::admin::ReplicaFilter;
 use zimra_protocol::api::{MessageContent, Response};
 use zimra_protocol::{CellId, GroupId, LeaseNumber, LogRecord, SatelliteId, StateMachine};
 use zimra_replication::Role;
+use zimra_social::CellState;
 
 use super::archive::TrimmedBatches;
 use crate::cluster::{Cluster, Observation};
@@ -37,7 +39,7 @@ pub(super) struct Invariants {
     holders: FxHashMap<(GroupId, LeaseNumber), SatelliteId>,
     active_groups: FxHashMap<CellId, GroupId>,
     trimmed_batches: TrimmedBatches,
-    state_hashes: FxHashMap<(GroupId, u64), u64>,
+    pub(super) state_hashes: FxHashMap<(GroupId, u64), u64>,
 }
 
 impl Invariants {
@@ -104,6 +106,9 @@ impl Invariants {
         satellite: SatelliteId,
         group: GroupId,
     ) -> Result<(), String> {
+        if group.is_standby_key() {
+            return self.check_standby_copy(core, group.to_copied_group());
+        }
         let Some(status) = core.get_group_status(group) else { return Ok(()) };
         if status.role == Role::Holder {
             check_unique(&mut self.holders, (group, status.lease_number), satellite, "holders")?;
@@ -114,11 +119,26 @@ impl Invariants {
             self.trimmed_batches.check_cell(cluster, &state)?;
         }
         if status.commit_index.is_multiple_of(self.state_comparison_interval) {
-            let chunks = state.take_checkpoint();
-            let hash = chunks.fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash));
-            check_unique(&mut self.state_hashes, (group, status.commit_index), hash, "states")?;
+            self.check_state(group, status.commit_index, &state)?;
         }
         Ok(())
+    }
+
+    /// Checks that a standby copy is a state that the replicas have had.
+    fn check_standby_copy(&mut self, core: &NodeCore, group: GroupId) -> Result<(), String> {
+        let mut copies = core.list_standby_copies(&ReplicaFilter::All).into_iter();
+        match copies.find(|copy| copy.group == group).map(|copy| copy.position.1) {
+            Some(index) if index.is_multiple_of(self.state_comparison_interval) => {
+                let state = core.decode_standby_copy(group).ok_or("a copy does not decode")?;
+                self.check_state(group, index, &state)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_state(&mut self, group: GroupId, index: u64, state: &CellState) -> Result<(), String> {
+        let hash = state.take_checkpoint().fold(0, |hash, chunk| xxh3_64_with_seed(&chunk, hash));
+        check_unique(&mut self.state_hashes, (group, index), hash, "states")
     }
 }
 

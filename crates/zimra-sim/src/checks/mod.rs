@@ -11,6 +11,7 @@ mod convergence;
 mod cursors;
 mod invariants;
 mod responses;
+mod standby;
 
 use rustc_hash::FxHashMap;
 use zimra_history::{CheckOptions, Checker, Record, Statistics, Translator, Violations};
@@ -86,6 +87,11 @@ impl Checks {
                 self.violations.push(format!("{description} (time={})", time.0));
             }
         }
+    }
+
+    /// Records that a forced recovery may give the last log indexes of `group` other entries.
+    pub(crate) fn permit_new_history(&mut self, group: GroupId) {
+        self.invariants.state_hashes.retain(|(other, _), _| *other != group);
     }
 
     pub(crate) fn check_observation(&mut self, cluster: &Cluster, observation: &Observation) {

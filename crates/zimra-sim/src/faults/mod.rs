@@ -5,6 +5,7 @@
 
 mod archive_outages;
 mod kinds;
+mod plane_loss;
 mod retired_voters;
 mod steps;
 mod turnover;
@@ -17,6 +18,7 @@ use zimra_replication::Role;
 
 pub(crate) use self::archive_outages::{ArchiveOutage, replace_archive_holders};
 pub use self::kinds::FaultKind;
+pub(crate) use self::plane_loss::{destroy_plane, recover_plane};
 pub(crate) use self::retired_voters::damage_retired_voters;
 pub use self::steps::Step;
 use self::steps::{Participants, StepDetector};

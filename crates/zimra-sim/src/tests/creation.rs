@@ -205,8 +205,12 @@ fn cell_that_replaces_a_lost_one_skips_the_recoveries_that_arbiters_recorded() {
 
     let replicas = list_cell_replicas(cluster);
     assert_eq!(replicas[0].2, 1);
-    let lost = replicas.iter().map(|it| it.0.satellite).chain(lost_voters);
-    clear_disks(cluster, &Vec::from_iter(lost));
+    let standbys = (cluster.list_cores())
+        .filter(|(_, core)| !core.list_standby_copies(&ReplicaFilter::All).is_empty())
+        .map(|(address, _)| address.satellite);
+    let lost = replicas.iter().map(|it| it.0.satellite).chain(lost_voters).chain(standbys);
+    let lost = Vec::from_iter(lost);
+    clear_disks(cluster, &lost);
     run_for(cluster, return_time - cluster.get_time() + Duration::from_secs(1));
     recover_group(cluster, survivor, GroupId::Directory(0));
     assert_sign_up_succeeds(cluster, survivor, Duration::from_secs(10));

@@ -278,7 +278,11 @@ fn shard_without_any_replica_is_recovered_from_the_cells() {
     run_for(cluster, HEALING_DURATION);
     assert_eq!(list_holders(cluster), []);
     let satellite = cluster.schedule.list_directory_candidates(0)[7];
-    send_admin_request(cluster, satellite, CoreRequest::CreateEmptyReplica { shard: 0 });
+    send_admin_request(
+        cluster,
+        satellite,
+        CoreRequest::CreateEmptyReplica { group: GroupId::Directory(0) },
+    );
     assert_eq!(list_holders(cluster), []);
     send_admin_request(cluster, satellite, RECOVERY);
     expect_healing(cluster, HEALING_DURATION);

@@ -20,6 +20,7 @@ mod maintenance;
 mod media;
 mod monitoring;
 mod operator_faults;
+mod plane_loss;
 mod replacement;
 mod restore;
 mod retirement;

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use zimra_config::ClusterConfig;
 use zimra_protocol::SatelliteId;
+use zimra_protocol::timing::MAX_STANDBY_LAG;
 
 use crate::harness::{DHAKA, Environment, LAGOS, Server, copy_directory, send_signal, wait_until};
 use crate::http::{Conversation, PASSWORD, User};
@@ -96,6 +97,14 @@ impl LaggingDirectory {
         });
         let cell_replicas = list_replica_ids(&cell);
         Self { _server, terminal, lost, survivor, cell_replicas, environment }
+    }
+
+    fn wait_for_standby(&self) -> Value {
+        let get_standby = || {
+            self.environment.get_status(&format!("--at {SYDNEY}"))["standby"]["satellite"].take()
+        };
+        wait_until("the cell has a standby", || !get_standby().is_null());
+        get_standby()
     }
 
     fn kill_cell_replicas(&self, duration_ms: u32) {
@@ -235,10 +244,32 @@ fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {
     assert_eq!(wait_for_sign_up_result(&stranger, "ada"), 409, "the handle has a second owner");
 }
 
-/// The cell's replicas are absent from the registration, as if their disks had been lost.
+#[test]
+fn cell_that_is_lost_with_its_entry_is_restored_from_its_standby_copy() {
+    let cluster = LaggingDirectory::new();
+    let environment = &cluster.environment;
+    cluster.wait_for_standby();
+    thread::sleep(MAX_STANDBY_LAG);
+    cluster.kill_cell_replicas(UNLIMITED_MS);
+    for id in &cluster.cell_replicas {
+        fs::remove_dir_all(environment.get_path(&format!("zimra-data/satellites/{id}"))).unwrap();
+    }
+    cluster.kill_cell_replicas(1);
+    environment.expect_success(RECOVER_SHARD);
+    cluster.lost.iter().for_each(|id| kill_satellite(environment, id, 1));
+    wait_until("all satellites run", || environment.get_status("")["unreachable"] == json!([]));
+    environment.expect_success("recover --all --accept-data-loss");
+    environment.expect_success("status --wait-healthy");
+    let rafi = User::sign_up_with_retries(&cluster.terminal, "rafi");
+    let body = json!({"handle": "ada", "password": PASSWORD});
+    assert_eq!(rafi.send_request("POST", "/v1/sessions", "", body).0, 201);
+}
+
+/// The cell's replicas and standby copy are absent from the registration, as if their disks had been lost.
 #[test]
 fn cell_that_returns_after_the_registration_claims_its_entry_again() {
-    let cluster = LaggingDirectory::new();
+    let mut cluster = LaggingDirectory::new();
+    cluster.cell_replicas.push(cluster.wait_for_standby());
     let environment = &cluster.environment;
     let move_disks = |from: &str, to: &str| {
         cluster.kill_cell_replicas(UNLIMITED_MS);
@@ -318,6 +349,8 @@ fn block_that_a_recovery_lost_ends_in_the_other_cell() {
         lost = list_replica_ids(&environment.get_lagos_status());
         lost.len() >= 3 && !lost.contains(&survivor)
     });
+    // The standby copy has the block too.
+    lost.push(environment.get_lagos_status()["standby"]["satellite"].take());
     kill_satellites(environment, &lost, UNLIMITED_MS);
     kill_satellite(environment, &survivor, 1);
     let recover = format!("recover --at {LAGOS} --accept-data-loss");

@@ -1,0 +1,175 @@
+//! [`StandbyContent`]: a copy in its encoded form, which takes far less memory than its state.
+
+use bytes::Bytes;
+use zimra_protocol::codec::DecodeError;
+use zimra_protocol::{GroupId, StateMachine};
+
+use crate::log::{Payload, Position};
+use crate::message::CheckpointHeader;
+use crate::record::Record;
+
+/// The memory that a batch takes beside its record.
+const BATCH_OVERHEAD_BYTES: u64 = 80;
+/// Entries up to this size, or up to half of the checkpoint's, start no compaction.
+const MIN_COMPACTION_BYTES: u64 = 16 << 10;
+
+/// An encoded state. The default one is empty, and precedes every other.
+#[derive(Clone, Default)]
+pub struct StandbyCheckpoint {
+    pub(crate) header: CheckpointHeader,
+    pub(crate) chunks: Vec<Bytes>,
+}
+
+impl StandbyCheckpoint {
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+    }
+}
+
+/// A checkpoint and the entries that follow it. A clone shares their bytes.
+#[derive(Clone)]
+pub struct StandbyContent {
+    pub(super) checkpoint: StandbyCheckpoint,
+    /// Encoded records of entries, each with its last position.
+    pub(super) batches: Vec<(Position, Bytes)>,
+    batch_bytes: u64,
+}
+
+impl StandbyContent {
+    pub(super) fn new(header: CheckpointHeader) -> Self {
+        let checkpoint = StandbyCheckpoint { header, chunks: Vec::new() };
+        Self { checkpoint, batches: Vec::new(), batch_bytes: 0 }
+    }
+
+    /// Returns the last complete copy in the log records `payloads`.
+    pub(super) fn from_records(payloads: Vec<Bytes>) -> Result<Option<Self>, DecodeError> {
+        let (mut complete, mut partial) = (None, None::<Self>);
+        for payload in payloads {
+            match Record::decode(&payload)? {
+                Record::CheckpointBegin { header, .. } => partial = Some(Self::new(*header)),
+                Record::CheckpointChunk(chunk) => {
+                    partial.iter_mut().for_each(|it| it.checkpoint.chunks.push(chunk.clone()));
+                }
+                Record::CheckpointEnd { size_bytes } => {
+                    let content = partial.take();
+                    complete = content.filter(|it| it.checkpoint.count_bytes() == size_bytes);
+                }
+                Record::Entries { previous, entries, commit_index: index } => {
+                    let term = entries.last().map_or(previous.term, |entry| entry.term);
+                    for content in complete.iter_mut().chain(&mut partial) {
+                        if content.get_position() == previous {
+                            content.push_batch(Position { term, index }, payload.clone());
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(complete)
+    }
+
+    pub(super) fn get_position(&self) -> Position {
+        self.batches.last().map_or(self.checkpoint.header.position, |&(last, _)| last)
+    }
+
+    pub(super) fn push_batch(&mut self, last: Position, record: Bytes) {
+        self.batch_bytes += record.len() as u64 + BATCH_OVERHEAD_BYTES;
+        self.batches.push((last, record));
+    }
+
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.checkpoint.count_bytes() + self.batch_bytes
+    }
+
+    pub(super) fn is_compaction_due(&self) -> bool {
+        self.batch_bytes > MIN_COMPACTION_BYTES
+            && self.batch_bytes > self.checkpoint.count_bytes() / 2
+    }
+
+    /// Replaces the batches that `checkpoint` covers. Returns false if it ends at none of them.
+    pub(super) fn replace_checkpoint(&mut self, checkpoint: StandbyCheckpoint) -> bool {
+        let position = checkpoint.header.position;
+        let Some(index) = self.batches.iter().position(|&(last, _)| last == position) else {
+            return false;
+        };
+        let previous =
+            std::mem::replace(self, Self { checkpoint, batches: vec![], batch_bytes: 0 });
+        for (last, record) in previous.batches.into_iter().skip(index + 1) {
+            self.push_batch(last, record);
+        }
+        true
+    }
+
+    /// Returns the state after all entries, and its checkpoint. This takes too long for a worker's turn.
+    pub fn apply_entries<M: StateMachine>(
+        self,
+        group: GroupId,
+    ) -> Result<(M, StandbyCheckpoint), DecodeError> {
+        let (position, mut state) = (self.get_position(), M::new(group));
+        let mut membership = self.checkpoint.header.membership;
+        self.checkpoint.chunks.iter().try_for_each(|chunk| state.load_chunk(chunk))?;
+        for (_, record) in self.batches {
+            let Record::Entries { entries, .. } = Record::decode(&record)? else { continue };
+            for entry in entries {
+                match entry.payload {
+                    Payload::Command(command) => {
+                        M::validate_command(group, &command)?;
+                        state.apply_command(&command);
+                    }
+                    Payload::Membership(next) => membership = *next,
+                    Payload::Empty => {}
+                }
+            }
+        }
+        // An encoder's buffer has spare capacity.
+        let chunks = state.take_checkpoint().map(|chunk| Bytes::copy_from_slice(&chunk)).collect();
+        Ok((state, StandbyCheckpoint { header: CheckpointHeader { position, membership }, chunks }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::Entry;
+
+    fn build_begin(index: u64) -> Record {
+        let header =
+            CheckpointHeader { position: Position { term: 2, index }, ..Default::default() };
+        Record::CheckpointBegin { term: 2, header: Box::new(header) }
+    }
+
+    fn build_entry(index: u64) -> Record {
+        let entries = vec![Entry { term: 2, payload: Payload::Empty }];
+        let previous = Position { term: 2, index: index - 1 };
+        Record::Entries { previous, entries, commit_index: index }
+    }
+
+    #[test]
+    fn crash_at_any_record_of_a_rewrite_keeps_every_written_entry() {
+        let build_chunk = || Record::CheckpointChunk(Bytes::from_static(b"state"));
+        let build_end = || Record::CheckpointEnd { size_bytes: 5 };
+        // The compaction ends at entry 11. Entry 12 arrives during it, and 13 during its rewrite.
+        let steps = [
+            (build_begin(10), None),
+            (build_chunk(), None),
+            (build_end(), Some((10, 10))),
+            (build_entry(11), Some((10, 11))),
+            (build_entry(12), Some((10, 12))),
+            (build_begin(11), Some((10, 12))),
+            (build_entry(13), Some((10, 13))),
+            (build_chunk(), Some((10, 13))),
+            (build_entry(12), Some((10, 13))),
+            (build_entry(13), Some((10, 13))),
+            (build_end(), Some((11, 13))),
+        ];
+        let load_indexes = |steps: &[(Record, _)]| {
+            let payloads = steps.iter().map(|(record, _)| record.encode()).collect();
+            let content = StandbyContent::from_records(payloads).unwrap()?;
+            Some((content.checkpoint.header.position.index, content.get_position().index))
+        };
+        for (index, (_, expected)) in steps.iter().enumerate() {
+            assert_eq!(load_indexes(&steps[..=index]), *expected, "after record {index}");
+        }
+        assert_eq!(load_indexes(&steps[5..]), Some((11, 13)), "after the truncation");
+    }
+}
