@@ -336,7 +336,7 @@ impl NodeCore {
 
     /// Returns the state in the local standby copy of `group`. It takes as long as loading a replica.
     pub fn decode_standby_copy(&self, group: GroupId) -> Option<Box<CellState>> {
-        let content = self.groups.engine.borrow().get_standby_content(group)?;
+        let content = self.groups.engine.borrow().get_standby_content(group)?.clone();
         let (GroupState::Cell(state), _) = content.apply_entries(group).ok()? else { return None };
         Some(state)
     }

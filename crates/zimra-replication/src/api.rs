@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::{GroupId, LeaseNumber, Priority, SatelliteId, StateMachine, Timestamp};
 
+use crate::StandbyContent;
+
 /// The satellites on which a group should be. The holder converges to it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Placement {
@@ -145,6 +147,8 @@ pub enum Event<M: StateMachine> {
     ElectionStalled { satellite: SatelliteId },
     /// A recovery election waits for `Engine::handle_recorded_position`, and repeats this until then.
     RecordedPositionRequired { group: GroupId },
+    /// A standby copy waits for `Engine::finish_compaction`, with the checkpoint of `content`.
+    CompactionRequired { group: GroupId, content: Box<StandbyContent> },
     /// A checkpoint of `checkpoint_bytes` was received completely.
     ReplicaInstalled { group: GroupId, checkpoint_bytes: u64 },
     /// The engine no longer needs `state`, which may be too large to drop on a worker thread. The

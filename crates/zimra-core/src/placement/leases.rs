@@ -148,6 +148,7 @@ impl Leases {
             Event::RecordedPositionRequired { group } => {
                 self.progress.start_position_read(&self.service, group)
             }
+            Event::CompactionRequired { group, content } => self.start_compaction(group, *content),
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);
                 // If the pool is full, the state is dropped here instead.

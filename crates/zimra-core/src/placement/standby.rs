@@ -58,9 +58,18 @@ impl Leases {
         *result.downcast().map_err(|_| ErrorCode::Internal)?
     }
 
+    pub(super) fn start_compaction(self: &Rc<Self>, group: GroupId, content: StandbyContent) {
+        let leases = self.clone();
+        self.worker.spawn_task(Box::pin(async move {
+            let result = leases.decode_copy(group, content, |(_, checkpoint)| checkpoint).await;
+            let now = leases.worker.get_time().monotonic;
+            leases.groups.engine.borrow_mut().finish_compaction(now, group, result.ok());
+        }));
+    }
+
     /// Turns the local standby copy of `group` into a replica, from which a forced recovery can start.
     pub(crate) async fn restore_standby_copy(&self, group: GroupId) -> Result<(), Error> {
-        let content = self.groups.engine.borrow().get_standby_content(group);
+        let content = self.groups.engine.borrow().get_standby_content(group).cloned();
         let content = content.ok_or(Error::new(ErrorCode::NotFound, "it has no standby copy"))?;
         let (state, checkpoint) = self.decode_copy(group, content, |decoded| decoded).await?;
         self.restore_replica(group, state, checkpoint);

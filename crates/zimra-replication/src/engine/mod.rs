@@ -44,7 +44,7 @@ const LOST_HOST_SATELLITE_COUNT: usize = 3;
 pub struct Engine<M: StateMachine> {
     context: Context<M>,
     replicas: FxHashMap<GroupId, Box<Replica<M>>>,
-    standby_store: StandbyStore<M>,
+    standby_store: StandbyStore,
     dirty_groups: Vec<GroupId>,
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,

@@ -22,13 +22,24 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Returns the local standby copy of `group`.
-    pub fn get_standby_content(&self, group: GroupId) -> Option<StandbyContent> {
+    pub fn get_standby_content(&self, group: GroupId) -> Option<&StandbyContent> {
         self.standby_store.get_content(group.to_standby_key())
     }
 
     /// Returns for how long no standby has confirmed the commits of a held group, within this lease.
     pub fn measure_standby_lag(&self, now: MonotonicTime, group: GroupId) -> Option<Duration> {
         self.replicas.get(&group)?.measure_standby_lag(now)
+    }
+
+    /// Answers an [`Event::CompactionRequired`](crate::Event::CompactionRequired), with `None` if it failed.
+    pub fn finish_compaction(
+        &mut self,
+        now: MonotonicTime,
+        group: GroupId,
+        checkpoint: Option<StandbyCheckpoint>,
+    ) {
+        self.set_time(now);
+        self.standby_store.finish_compaction(&mut self.context, group.to_standby_key(), checkpoint);
     }
 
     /// Gives `group` a replica with `state`, whose encoding is `checkpoint`, unless it has a newer one

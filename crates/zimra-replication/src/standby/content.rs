@@ -8,6 +8,11 @@ use crate::log::{Payload, Position};
 use crate::message::CheckpointHeader;
 use crate::record::Record;
 
+/// The memory that a batch takes beside its record.
+const BATCH_OVERHEAD_BYTES: u64 = 80;
+/// Entries up to this size, or up to half of the checkpoint's, start no compaction.
+const MIN_COMPACTION_BYTES: u64 = 16 << 10;
+
 /// An encoded state. The default one is empty, and precedes every other.
 #[derive(Clone, Default)]
 pub struct StandbyCheckpoint {
@@ -27,12 +32,13 @@ pub struct StandbyContent {
     pub(super) checkpoint: StandbyCheckpoint,
     /// Encoded records of entries, each with its last position.
     pub(super) batches: Vec<(Position, Bytes)>,
+    batch_bytes: u64,
 }
 
 impl StandbyContent {
     pub(super) fn new(header: CheckpointHeader) -> Self {
         let checkpoint = StandbyCheckpoint { header, chunks: Vec::new() };
-        Self { checkpoint, batches: Vec::new() }
+        Self { checkpoint, batches: Vec::new(), batch_bytes: 0 }
     }
 
     /// Returns the last complete copy in the log records `payloads`.
@@ -67,7 +73,31 @@ impl StandbyContent {
     }
 
     pub(super) fn push_batch(&mut self, last: Position, record: Bytes) {
+        self.batch_bytes += record.len() as u64 + BATCH_OVERHEAD_BYTES;
         self.batches.push((last, record));
+    }
+
+    pub(super) fn count_bytes(&self) -> u64 {
+        self.checkpoint.count_bytes() + self.batch_bytes
+    }
+
+    pub(super) fn is_compaction_due(&self) -> bool {
+        self.batch_bytes > MIN_COMPACTION_BYTES
+            && self.batch_bytes > self.checkpoint.count_bytes() / 2
+    }
+
+    /// Replaces the batches that `checkpoint` covers. Returns false if it ends at none of them.
+    pub(super) fn replace_checkpoint(&mut self, checkpoint: StandbyCheckpoint) -> bool {
+        let position = checkpoint.header.position;
+        let Some(index) = self.batches.iter().position(|&(last, _)| last == position) else {
+            return false;
+        };
+        let previous =
+            std::mem::replace(self, Self { checkpoint, batches: vec![], batch_bytes: 0 });
+        for (last, record) in previous.batches.into_iter().skip(index + 1) {
+            self.push_batch(last, record);
+        }
+        true
     }
 
     /// Returns the state after all entries, and its checkpoint. This takes too long for a worker's turn.

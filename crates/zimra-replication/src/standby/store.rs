@@ -11,10 +11,11 @@ use zimra_protocol::admin::StandbyStatus;
 use zimra_protocol::codec::DecodeError;
 use zimra_protocol::{GroupId, LogOperation, LogRecord, MonotonicTime, SatelliteId, StateMachine};
 
-use super::{Receipt, StandbyContent, StandbyMessage, StandbyPolicy};
+use super::{Receipt, StandbyCheckpoint, StandbyContent, StandbyMessage, StandbyPolicy};
+use crate::Event;
 use crate::checkpoint::receive_part;
 use crate::context::Context;
-use crate::log::{Entry, Payload, Position};
+use crate::log::{Entry, Position};
 use crate::message::{CheckpointHeader, GroupMessage, StreamMessage, StreamPart};
 use crate::record::Record;
 
@@ -23,38 +24,27 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(30);
 /// The first query goes to this many candidates, and later ones to all.
 const FIRST_QUERY_CANDIDATE_COUNT: usize = 2;
 
-/// The state of a copy, to which each entry is applied on arrival.
-struct Content<M> {
-    header: CheckpointHeader,
-    state: M,
-    checkpoint_bytes: u64,
-    log_bytes: u64,
-}
-
-impl<M> Content<M> {
-    fn get_position(&self) -> Position {
-        self.header.position
-    }
-}
-
-struct Installation<M> {
+struct Installation {
     stream_id: u64,
     next_sequence: u64,
     received_at: MonotonicTime,
-    content: Content<M>,
+    content: StandbyContent,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Rewrite {
     #[default]
     Idle,
-    Queued,
-    Writing(crate::checkpoint::Chunks),
+    /// The driver is applying the entries.
+    Compacting,
+    /// The `CheckpointWriter` has made this many steps.
+    Writing(usize),
 }
 
-struct StandbyCopy<M> {
-    content: Option<Content<M>>,
-    installation: Option<Installation<M>>,
+#[derive(Default)]
+struct StandbyCopy {
+    content: Option<StandbyContent>,
+    installation: Option<Installation>,
     rewrite: Rewrite,
     is_rewrite_requested: bool,
     last_batch_number: u64,
@@ -66,33 +56,22 @@ struct StandbyCopy<M> {
     queried_at: MonotonicTime,
 }
 
-impl<M> Default for StandbyCopy<M> {
-    fn default() -> Self {
-        Self {
-            content: None,
-            installation: None,
-            rewrite: Rewrite::Idle,
-            is_rewrite_requested: false,
-            last_batch_number: 0,
-            fed_at: MonotonicTime(0),
-            completed_at: None,
-            query_count: 0,
-            queried_at: MonotonicTime(0),
-        }
-    }
-}
-
-impl<M: StateMachine> StandbyCopy<M> {
+impl StandbyCopy {
     fn get_position(&self) -> Option<Position> {
-        self.content.as_ref().map(Content::get_position)
+        self.content.as_ref().map(StandbyContent::get_position)
     }
 
-    fn write_payload(&mut self, context: &mut Context<M>, key: GroupId, payload: Bytes) {
+    fn write_payload<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        key: GroupId,
+        payload: Bytes,
+    ) {
         context.disk.push(context.now, LogOperation::Append(LogRecord { group: key, payload }));
         self.last_batch_number = context.disk.get_newest_number();
     }
 
-    fn write_checkpoint_begin(
+    fn write_checkpoint_begin<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         key: GroupId,
@@ -104,9 +83,12 @@ impl<M: StateMachine> StandbyCopy<M> {
     }
 
     /// Completes the checkpoint of `content` on disk, and discards the records before it.
-    fn write_checkpoint_end(&mut self, context: &mut Context<M>, key: GroupId) {
-        let Some(content) = &self.content else { return };
-        let size_bytes = content.checkpoint_bytes;
+    fn write_checkpoint_end<M: StateMachine>(&mut self, context: &mut Context<M>, key: GroupId) {
+        let Some(content) = self.content.clone() else { return };
+        let size_bytes = content.checkpoint.count_bytes();
+        for (_, record) in content.batches {
+            self.write_payload(context, key, record);
+        }
         self.write_payload(context, key, Record::CheckpointEnd { size_bytes }.encode());
         context.disk.push(context.now, LogOperation::TruncateToMark(key));
     }
@@ -116,7 +98,7 @@ impl<M: StateMachine> StandbyCopy<M> {
     }
 
     /// Appends those of `entries` that follow the copy. Returns whether it then ends with them.
-    fn append_entries(
+    fn append_entries<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         key: GroupId,
@@ -132,26 +114,21 @@ impl<M: StateMachine> StandbyCopy<M> {
         };
         self.record_feeding(context.now);
         entries.drain(..known_count);
-        if let (Some(term), Some(content)) = (entries.last().map(|it| it.term), &mut self.content) {
+        if let Some(term) = entries.last().map(|entry| entry.term) {
             let index = own.index + entries.len() as u64;
-            for entry in &entries {
-                match &entry.payload {
-                    Payload::Command(command) => _ = content.state.apply_command(command),
-                    Payload::Membership(next) => content.header.membership = (**next).clone(),
-                    Payload::Empty => {}
-                }
-            }
-            content.header.position = Position { term, index };
             let record = Record::Entries { previous: own, entries, commit_index: index }.encode();
-            content.log_bytes += record.len() as u64;
-            self.write_payload(context, key, record);
+            let record = Bytes::copy_from_slice(&record);
+            self.write_payload(context, key, record.clone());
+            self.content
+                .iter_mut()
+                .for_each(|it| it.push_batch(Position { term, index }, record.clone()));
             self.installation = None;
             self.start_due_rewrite(context, key);
         }
         true
     }
 
-    fn accept_part(
+    fn accept_part<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         key: GroupId,
@@ -165,9 +142,7 @@ impl<M: StateMachine> StandbyCopy<M> {
                 if position <= self.get_position() || position < installing {
                     return false;
                 }
-                let state = M::new(key.to_copied_group());
-                let content =
-                    Content { header: (*header).clone(), state, checkpoint_bytes: 0, log_bytes: 0 };
+                let content = StandbyContent::new((*header).clone());
                 let received_at = context.now;
                 self.installation =
                     Some(Installation { stream_id, next_sequence: 1, received_at, content });
@@ -176,11 +151,7 @@ impl<M: StateMachine> StandbyCopy<M> {
             }
             (StreamPart::Chunk(chunk), Some(installation)) => {
                 installation.next_sequence += 1;
-                installation.content.checkpoint_bytes += chunk.len() as u64;
-                if installation.content.state.load_chunk(&chunk).is_err() {
-                    self.installation = None;
-                    return false;
-                }
+                installation.content.checkpoint.chunks.push(chunk.clone());
                 self.write_payload(context, key, Record::CheckpointChunk(chunk).encode());
             }
             (StreamPart::End, installation @ Some(_)) => {
@@ -193,16 +164,25 @@ impl<M: StateMachine> StandbyCopy<M> {
         true
     }
 
-    fn start_due_rewrite(&mut self, context: &mut Context<M>, key: GroupId) {
+    /// Only a compaction removes deleted text, so a rewrite begins with one if there are entries.
+    fn start_due_rewrite<M: StateMachine>(&mut self, context: &mut Context<M>, key: GroupId) {
         if let (Some(content), None, Rewrite::Idle) =
-            (&self.content, &self.installation, &self.rewrite)
-            && (std::mem::take(&mut self.is_rewrite_requested)
-                || content.log_bytes
-                    > context.config.checkpoint_interval_bytes.max(3 * content.checkpoint_bytes))
+            (&self.content, &self.installation, self.rewrite)
+            && (std::mem::take(&mut self.is_rewrite_requested) || content.is_compaction_due())
         {
-            self.rewrite = Rewrite::Queued;
-            context.checkpoint_writer.enqueue(key);
+            if content.batches.is_empty() {
+                self.start_writing(context, key);
+            } else {
+                self.rewrite = Rewrite::Compacting;
+                let (group, content) = (key.to_copied_group(), Box::new(content.clone()));
+                context.emit(Event::CompactionRequired { group, content });
+            }
         }
+    }
+
+    fn start_writing<M: StateMachine>(&mut self, context: &mut Context<M>, key: GroupId) {
+        self.rewrite = Rewrite::Writing(0);
+        context.checkpoint_writer.enqueue(key);
     }
 
     fn get_query_time(&self, policy: &StandbyPolicy) -> MonotonicTime {
@@ -216,19 +196,14 @@ impl<M: StateMachine> StandbyCopy<M> {
 }
 
 /// The copies by their standby keys.
-pub(crate) struct StandbyStore<M> {
-    copies: BTreeMap<GroupId, StandbyCopy<M>>,
+#[derive(Default)]
+pub(crate) struct StandbyStore {
+    copies: BTreeMap<GroupId, StandbyCopy>,
     swept_at: MonotonicTime,
     next_sweep_at: Option<MonotonicTime>,
 }
 
-impl<M> Default for StandbyStore<M> {
-    fn default() -> Self {
-        Self { copies: BTreeMap::new(), swept_at: MonotonicTime(0), next_sweep_at: None }
-    }
-}
-
-impl<M: StateMachine> StandbyStore<M> {
+impl StandbyStore {
     /// Adds the copy in the log records `payloads`.
     pub(crate) fn load_copy(
         &mut self,
@@ -236,22 +211,14 @@ impl<M: StateMachine> StandbyStore<M> {
         key: GroupId,
         payloads: Vec<Bytes>,
     ) -> Result<(), DecodeError> {
-        let stored = StandbyContent::from_records(payloads)?;
-        let decoded = stored.map(|it| it.apply_entries::<M>(key.to_copied_group())).transpose()?;
-        let content = decoded.map(|(state, checkpoint)| {
-            let checkpoint_bytes = checkpoint.count_bytes();
-            Content { header: checkpoint.header, state, checkpoint_bytes, log_bytes: 0 }
-        });
+        let content = StandbyContent::from_records(payloads)?;
         self.copies.insert(key, StandbyCopy { content, fed_at: now, ..Default::default() });
         self.next_sweep_at = Some(now);
         Ok(())
     }
 
-    pub(crate) fn get_content(&self, key: GroupId) -> Option<StandbyContent> {
-        let Content { header, state, .. } = self.copies.get(&key)?.content.as_ref()?;
-        let mut content = StandbyContent::new(header.clone());
-        content.checkpoint.chunks.extend(state.take_checkpoint());
-        Some(content)
+    pub(crate) fn get_content(&self, key: GroupId) -> Option<&StandbyContent> {
+        self.copies.get(&key)?.content.as_ref()
     }
 
     pub(crate) fn list_copies(&self, now: MonotonicTime) -> impl Iterator<Item = StandbyStatus> {
@@ -261,12 +228,12 @@ impl<M: StateMachine> StandbyStore<M> {
                 group: key.to_copied_group(),
                 position: (term, index),
                 age: copy.completed_at.map(|time| now - time),
-                size_bytes: copy.content.as_ref()?.checkpoint_bytes,
+                size_bytes: copy.content.as_ref()?.count_bytes(),
             })
         })
     }
 
-    pub(crate) fn handle_message(
+    pub(crate) fn handle_message<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         from: SatelliteId,
@@ -301,7 +268,7 @@ impl<M: StateMachine> StandbyStore<M> {
         }
     }
 
-    fn send_receipt(
+    fn send_receipt<M: StateMachine>(
         &self,
         context: &mut Context<M>,
         to: SatelliteId,
@@ -323,7 +290,7 @@ impl<M: StateMachine> StandbyStore<M> {
         context.send_after_sync(copy.map_or(0, |it| it.last_batch_number), to, key, message);
     }
 
-    pub(crate) fn handle_stream_message(
+    pub(crate) fn handle_stream_message<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         from: SatelliteId,
@@ -347,37 +314,54 @@ impl<M: StateMachine> StandbyStore<M> {
         self.next_sweep_at.get_or_insert(context.now);
     }
 
-    fn remove_copy(&mut self, context: &mut Context<M>, key: GroupId) {
+    fn remove_copy<M: StateMachine>(&mut self, context: &mut Context<M>, key: GroupId) {
         self.copies.remove(&key);
         context.disk.push(context.now, LogOperation::Mark(key));
         context.disk.push(context.now, LogOperation::TruncateToMark(key));
     }
 
-    pub(crate) fn request_rewrite(&mut self, context: &mut Context<M>, key: GroupId) {
+    pub(crate) fn request_rewrite<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        key: GroupId,
+    ) {
         if let Some(copy) = self.copies.get_mut(&key) {
             copy.is_rewrite_requested = true;
             copy.start_due_rewrite(context, key);
         }
     }
 
+    pub(crate) fn finish_compaction<M: StateMachine>(
+        &mut self,
+        context: &mut Context<M>,
+        key: GroupId,
+        checkpoint: Option<StandbyCheckpoint>,
+    ) {
+        let Some(copy) = self.copies.get_mut(&key) else { return };
+        if let (Rewrite::Compacting, Some(content)) = (copy.rewrite, &mut copy.content) {
+            copy.rewrite = Rewrite::Idle;
+            if checkpoint.is_some_and(|checkpoint| content.replace_checkpoint(checkpoint)) {
+                copy.start_writing(context, key);
+            }
+        }
+    }
+
     /// Writes and returns the next chunk of a rewrite, or ends it and returns `None`.
-    pub(crate) fn write_next_chunk(
+    pub(crate) fn write_next_chunk<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         key: GroupId,
     ) -> Option<Bytes> {
         let copy = self.copies.get_mut(&key)?;
-        if let (Rewrite::Queued, Some(content)) = (&copy.rewrite, &mut copy.content) {
-            (content.checkpoint_bytes, content.log_bytes) = (0, 0);
-            copy.rewrite = Rewrite::Writing(content.state.take_checkpoint());
-            let header = Box::new(content.header.clone());
-            copy.write_checkpoint_begin(context, key, header);
+        let Rewrite::Writing(index) = copy.rewrite else { return None };
+        let checkpoint = &copy.content.as_ref()?.checkpoint;
+        let chunk = checkpoint.chunks.get(index).cloned();
+        if index == 0 {
+            copy.write_checkpoint_begin(context, key, Box::new(checkpoint.header.clone()));
         }
-        let Rewrite::Writing(chunks) = &mut copy.rewrite else { return None };
-        let chunk = chunks.next();
         if let Some(chunk) = &chunk {
-            copy.content.as_mut()?.checkpoint_bytes += chunk.len() as u64;
             copy.write_payload(context, key, Record::CheckpointChunk(chunk.clone()).encode());
+            copy.rewrite = Rewrite::Writing(index + 1);
         } else {
             copy.write_checkpoint_end(context, key);
             copy.rewrite = Rewrite::Idle;
@@ -392,7 +376,7 @@ impl<M: StateMachine> StandbyStore<M> {
 
     /// Ends silent streams, and asks whether the copies that are no longer fed have been replaced. It
     /// runs early in turns that happen anyway, so that a standby whose copies are fed needs no timer.
-    pub(crate) fn sweep_copies(&mut self, context: &mut Context<M>) {
+    pub(crate) fn sweep_copies<M: StateMachine>(&mut self, context: &mut Context<M>) {
         let (Some(deadline), now) = (self.next_sweep_at, context.now) else { return };
         let Some(policy) = &context.standby_policy else { return self.next_sweep_at = None };
         if now < deadline && now - self.swept_at < policy.interval / 3 {

@@ -389,7 +389,7 @@ impl Cluster {
             | Event::ReplicaRemoved { .. } => {
                 self.nodes[node].is_replica_tracked = engine.get_status(GROUP).is_some();
             }
-            Event::LeaseReleased { .. } => {}
+            Event::LeaseReleased { .. } | Event::CompactionRequired { .. } => {}
         }
     }
 
