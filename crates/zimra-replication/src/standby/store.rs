@@ -246,7 +246,8 @@ impl StandbyStore {
                 self.send_receipt(context, from, key, Some(id));
             }
             (StandbyMessage::Entries { previous, entries, is_complete }, Some(copy)) => {
-                if copy.append_entries(context, key, previous, entries) && is_complete {
+                let is_continued = copy.append_entries(context, key, previous, entries);
+                if is_continued && is_complete {
                     copy.completed_at = Some(now);
                 }
             }
