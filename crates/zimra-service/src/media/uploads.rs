@@ -119,7 +119,11 @@ impl<'a> WriteOperation<'a> for UploadCreation<'a> {
             }
             Ok(build_response(service, key, None))
         };
-        completion.await.map_err(Error::into_unknown_outcome)
+        completion.await.map_err(|error: Error| match error.code {
+            // The file was deleted while this attempt ran, and every repeat gets this refusal too.
+            ErrorCode::NotFound => error.into_final(),
+            _ => error.into_unknown_outcome(),
+        })
     }
 }
 
