@@ -9,12 +9,27 @@ archived posts were unreadable, and nobody could sign up there again. The budget
 |---|---|
 | A voter in another plane | Not built. A commit waits for it whenever the near follower is slow, and it moves at every plane change. |
 | An ordinary learner | Not built. It gets heartbeats and a batch every 600 ms, and a fleet's CPU time follows wake-ups and syncs. |
-| A replica that applies each batch | Built: VARIANT. It shares everything but `standby/store.rs` with the next. |
+| A replica that applies each batch | Built: the commit "Apply each entry on the standby, in place of storing it". It shares everything but `standby/store.rs` with the next. |
 | Log shipping: the copy stays encoded, and compacts itself | Chosen. |
 | The same on disk only | Not built. The write-ahead log has no read path while it runs, and a segment that the copy of a dead cell pins could never be rewritten. This would remove the remaining memory. |
 | A new checkpoint from the holder in place of compaction | Not built. It adds encoding to the busiest satellites, and a purge would depend on the holder. |
 
-MEASUREMENTS
+`peak.toml --profile dev --scale 0.0007 --duration 25 --set cluster.time_scale=0.125`, two clusters at once on 8 cores of a machine shared with builds. All runs kept P1-P5. They precede the batch window below.
+
+| Pair | Design | Cores | Context switches an operation | Send p50; p99, ms | Memory, MB: all; state; logs | Log on disk, KB an account |
+|---|---|--:|--:|--:|--:|--:|
+| 1 | None | 2.71 | 8.7 | 39.9; 570 | 914; 358; 97 | 6.0 |
+| | Shipping | 2.89 | 9.3 | 39.9; 531 | 1,018; 362; 172 | 8.0 |
+| 2 | None | 2.43 | 9.4 | 32.1; 110 | 901; 355; 102 | 6.0 |
+| | Shipping | 2.74 | 10.2 | 31.9; 283 | 1,048; 361; 189 | 8.1 |
+| 3 | None | 2.33 | 8.5 | 35.8; 204 | 907; 359; 105 | 6.0 |
+| | Replica | 2.54 | 9.2 | 34.3; 206 | 1,090; 491; 113 | 8.1 |
+| 4 | Shipping | 2.46 | 9.0 | 34.1; 123 | 1,030; 360; 171 | 8.1 |
+| | Replica | 2.51 | 9.1 | 33.8; 129 | 1,119; 488; 131 | 8.1 |
+
+Shipping costs 7% and 13% more CPU time, and the replica 9%; side by side they are within 2%. Shipping takes 3.7 and 5.2 KB an account and the replica 6.5, which decided it.
+**So these runs miss the memory budget, and one misses that of CPU time.** They have only 28,000 accounts in the peak's thousands of cells, so the cost of a cell weighs far more than in a fleet,
+where a checkpoint has 1.4 KB an account and the entries add at most half. That is an estimate: the fleet has not been measured. The median latency is unchanged, and the p99 is too noisy here to tell.
 
 ## Design
 
@@ -31,6 +46,7 @@ MEASUREMENTS
 - `--all` first stopped at once if no cell was listed as unavailable. A cell without replicas is listed only once its directory shard has failed over.
 - After the loss of a plane, 17 of 60 seeds failed the comparison of the archive's stores. A lost batch leaves index entries and empty chunks on its holders, and a replacement never gets them.
   The check now omits those two kinds in recovered cells. The files of lost uploads are still checked, with a retention that lets their sweep run.
+- A fixed seed found an older fault: a repeated upload got `outcome_unknown` if its file was deleted while it ran.
 - Four tests that needed lost writes had to lose the standby too.
 
 ## On real processes
