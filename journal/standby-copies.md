@@ -66,3 +66,4 @@ where a checkpoint has 1.4 KB an account and the entries add at most half. That 
 - **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices. One announcement for the set was not built.
 - **The copy is no witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It could show older losses, for one more distant call in every recovery election.
   Until then, a cell that continues from such disks overwrites the copy.
+- **A file on two holders.** One of 16 later seeds of `--plane-loss` ended with a file that the replacement of a lost holder did not have. It was not traced, so it is not known whether its upload was lost.
