@@ -9,7 +9,7 @@ archived posts were unreadable, and nobody could sign up there again. The budget
 |---|---|
 | A voter in another plane | Not built. A commit waits for it whenever the near follower is slow, and it moves at every plane change. |
 | An ordinary learner | Not built. It gets heartbeats and a batch every 600 ms, and a fleet's CPU time follows wake-ups and syncs. |
-| A replica that applies each batch | Built: the commit "Apply each entry on the standby, in place of storing it". It shares everything but `standby/store.rs` with the next. |
+| A replica that applies each batch | Built: commit e0aa069f. It shares everything but `standby/store.rs` with the next. |
 | Log shipping: the copy stays encoded, and compacts itself | Chosen. |
 | The same on disk only | Not built. The write-ahead log has no read path while it runs, and a segment that the copy of a dead cell pins could never be rewritten. This would remove the remaining memory. |
 | A new checkpoint from the holder in place of compaction | Not built. It adds encoding to the busiest satellites, and a purge would depend on the holder. |
