@@ -61,9 +61,14 @@ where a checkpoint has 1.4 KB an account and the entries add at most half. That 
 | Age of the oldest lost write | 2.37 s |
 | Retry signals in the three cities outside the plane | 0 |
 
+The same load on `full`, with 80,000 idle accounts in 11,759 cells, on a quiet 32-core machine. One run, before the batch window: the command recovered 479 cells in 20.6 s, and the cluster was healthy
+30.5 s after its start. Of 3,831 writes, 25 were lost, the oldest 1.02 s old, and no id was issued twice. Two of the three other cities had no retry signal. Dhaka had six, and a write that took 4.1 s,
+near the end of the command. That was not traced; the announcements are the suspect.
+
 ## Open
 
 - **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices. One announcement for the set was not built.
 - **The copy is no witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It could show older losses, for one more distant call in every recovery election.
   Until then, a cell that continues from such disks overwrites the copy.
 - **A file on two holders.** One of 16 later seeds of `--plane-loss` ended with a file that the replacement of a lost holder did not have. It was not traced, so it is not known whether its upload was lost.
+  After other changes the same seed, 12, ended with a manifest on one holder instead, which may be that of a lost batch.
