@@ -102,6 +102,25 @@ test("engagement", async (suite) => {
     await authorPage.getByText(`@${rafi.handle}`).waitFor();
   });
 
+  await suite.test("a link admits to a group until it is revoked", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const page = await openScreen(
+      context,
+      amara,
+      `members/${await amara.createConversation([], "Market")}`,
+    );
+    await clickButton(page, "New invite link");
+    const screen = (await page.getByLabel("Anyone with this link").inputValue()).split("#/")[1];
+    const guestPage = await openScreen(context, rafi, screen);
+    await clickButton(guestPage.locator("article", { hasText: "Market" }), "Join");
+    await guestPage.getByRole("log").getByText("joined").waitFor();
+    await page.getByText(`@${rafi.handle}`).waitFor();
+    await clickButton(page, "Revoke link");
+    await page.getByText("no link now").waitFor();
+    const latePage = await openScreen(context, await signUp("lin"), screen);
+    await latePage.locator(".list:empty:not([aria-busy])").waitFor();
+  });
+
   await suite.test("a post shows once until it is acknowledged", async (context) => {
     const amara = await signUp("amara");
     const page = await openScreen(context, amara, "feed");

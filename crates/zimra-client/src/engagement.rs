@@ -1,10 +1,10 @@
-//! The methods of [`Session`] for likes, reposts and notifications, and for finding people.
+//! The methods of [`Session`] for likes, reposts and notifications, and for finding people and groups.
 
 use zimra_protocol::api::{
-    AccountRequest, AccountSummary, LikeChange, NotificationPage, Page, PageQuery, Post,
-    PostRequest,
+    AccountRequest, AccountSummary, Conversation, ConversationRequest, Invite, LikeChange,
+    NotificationPage, Page, PageQuery, Post, PostRequest,
 };
-use zimra_protocol::{AccountId, Error, IdempotencyKey, PostId};
+use zimra_protocol::{AccountId, ConversationId, Error, IdempotencyKey, InviteToken, PostId};
 
 use crate::{Acknowledged, Session};
 
@@ -72,5 +72,31 @@ impl Session {
     ) -> Result<Vec<AccountSummary>, Error> {
         let request = AccountRequest::GetAccounts { account_ids, handles };
         Ok(self.execute::<Page<AccountSummary>>(request).await?.items)
+    }
+}
+
+/// Invitations to a group.
+impl Session {
+    /// Replaces the invitation of a group whose admin this account is.
+    pub async fn create_invite(
+        &self,
+        conversation_id: ConversationId,
+    ) -> Result<InviteToken, Error> {
+        self.execute(ConversationRequest::CreateInvite { conversation_id }).await
+    }
+
+    /// Ends that invitation.
+    pub async fn revoke_invite(&self, conversation_id: ConversationId) -> Result<(), Error> {
+        self.execute(ConversationRequest::RevokeInvite { conversation_id }).await
+    }
+
+    /// Describes the group of an invitation that this account can accept.
+    pub async fn get_invite(&self, token: InviteToken) -> Result<Invite, Error> {
+        self.execute(ConversationRequest::GetInvite { token }).await
+    }
+
+    /// Joins the group of an invitation.
+    pub async fn accept_invite(&self, token: InviteToken) -> Result<Conversation, Error> {
+        self.execute(ConversationRequest::AcceptInvite { token }).await
     }
 }

@@ -36,8 +36,8 @@ pub use status::{ChangeCause, RetryTrace, SatelliteChange, Statistics};
 pub use zimra_orbit::Location;
 pub use zimra_protocol::moderation::{ReportReason, Target as ReportTarget};
 pub use zimra_protocol::{
-    AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, MediaId, PostId,
-    RecoveryCode, SessionId, Token, UploadId, api,
+    AccountId, ConversationId, Cursor, Error, ErrorCode, IdempotencyKey, InviteToken, MediaId,
+    PostId, RecoveryCode, SessionId, Token, UploadId, api,
 };
 
 /// The client's logic without a task, for the simulator and the benchmark. It is no stable interface.

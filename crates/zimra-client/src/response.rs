@@ -69,6 +69,8 @@ implement_from_response! {
     PushStatus: Response::Push(status) => status,
     Page<LikeChange>: Response::Likes(page) => page,
     NotificationPage: Response::Notifications(page) => *page,
+    zimra_protocol::InviteToken: Response::InviteToken(token) => token,
+    zimra_protocol::api::Invite: Response::Invite(invite) => invite,
     Upload: Response::Upload(upload) => upload,
     (Media, Bytes): Response::MediaPart(media, bytes) => (media, bytes.0),
     MessagePage: Response::Messages { items, has_more } => Self { items, has_more },

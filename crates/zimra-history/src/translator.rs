@@ -226,7 +226,14 @@ impl Translator {
                 let member = self.cipher.decrypt_account(account_id)?;
                 Call::ChangeMember { conversation: decrypt_id(conversation_id)?, member }
             }
+            ConversationRequest::AcceptInvite { token } => Call::ChangeMember {
+                conversation: self.cipher.decrypt_invite(token)?.0,
+                member: account,
+            },
             ConversationRequest::CreateConversation { .. }
+            | ConversationRequest::CreateInvite { .. }
+            | ConversationRequest::RevokeInvite { .. }
+            | ConversationRequest::GetInvite { .. }
             | ConversationRequest::ListConversations { allow_unresolved: true, .. }
             | ConversationRequest::UpdateRow { .. }
             | ConversationRequest::ListConversationsInState { .. }

@@ -2,7 +2,7 @@
 //!
 //! An id is one AES-128 block: an 8-bit type tag, a 54-bit account key and a 64-bit value. The
 //! permutation hides the home cell, and decryption rejects a block with another tag or with a value
-//! out of range. Only the id of a file grants access by itself.
+//! out of range. Only the id of a file and an invitation grant access by themselves.
 //!
 //! A cluster that is restored from a backup assigns the lost keys and positions again. So that an
 //! old id or cursor cannot name the new data, the block is XORed with the restore generation. A
@@ -15,8 +15,8 @@ use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 use crate::api::Media;
 use crate::limits::MAX_FEED_ENTRIES;
 use crate::{
-    AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, MediaId, MediaKey,
-    PostId, PostKey, SessionId, SessionKey, UploadId,
+    AccountId, AccountKey, ConversationId, ConversationKey, Cursor, ErrorCode, InviteToken,
+    MediaId, MediaKey, PostId, PostKey, SessionId, SessionKey, UploadId,
 };
 
 /// The bit of a restore generation that makes it invalidate session ids and message cursors too.
@@ -30,6 +30,7 @@ const DIRECT_TAG: u8 = 4;
 const GROUP_TAG: u8 = 5;
 const MEDIA_TAG: u8 = 6;
 const UPLOAD_TAG: u8 = 7;
+const INVITE_TAG: u8 = 14;
 const SECRET_TAG: u8 = 15;
 /// This tag and all above it are [`CursorKind::EvictedPosts`] with a lifetime of 0, 1 and so on.
 const FIRST_LIFETIME_TAG: u8 = (256 - MAX_FEED_ENTRIES) as u8;
@@ -173,6 +174,22 @@ impl IdCipher {
         }
         let (creator, value) = self.decrypt(GROUP_TAG, id.0)?;
         Some(ConversationKey::Group { creator, number: value.try_into().ok()? })
+    }
+
+    /// Returns the token of the invitation `nonce` to `group`, or `None` for a direct conversation.
+    pub fn encrypt_invite(&self, group: ConversationKey, nonce: u32) -> Option<InviteToken> {
+        let ConversationKey::Group { creator, number } = group else { return None };
+        Some(InviteToken(self.encrypt(
+            INVITE_TAG,
+            creator,
+            u64::from(number) << 32 | u64::from(nonce),
+        )))
+    }
+
+    /// Returns the group and nonce of a token that this cluster issued.
+    pub fn decrypt_invite(&self, token: InviteToken) -> Option<(ConversationKey, u32)> {
+        let (creator, value) = self.decrypt(INVITE_TAG, token.0)?;
+        Some((ConversationKey::Group { creator, number: (value >> 32) as u32 }, value as u32))
     }
 
     /// Returns the cursor for `position` in the list `kind` of the account `owner`.

@@ -50,7 +50,8 @@ pub use log::{LogOperation, LogRecord};
 pub use media_store::{MediaDirectory, MediaName, MediaStage, MediaStore};
 pub use memory::{MemoryPart, MemoryScope};
 pub use public_ids::{
-    AccountId, ConversationId, Cursor, MediaId, ParseIdError, PostId, SessionId, Token, UploadId,
+    AccountId, ConversationId, Cursor, InviteToken, MediaId, ParseIdError, PostId, SessionId,
+    Token, UploadId,
 };
 pub use push_sender::{PUSH_TIMEOUT, PushResult, PushResultSlot, PushSender};
 pub use recovery_code::RecoveryCode;

@@ -42,6 +42,8 @@ pub const MAX_LISTED_CONVERSATIONS: usize = 50_000;
 pub const MAX_GROUP_MEMBERS: usize = 1024;
 /// The times that one account joins one group. Each adds a period whose records it may read.
 pub const MAX_GROUP_JOINS: usize = 256;
+/// The time for which an invitation to a group is valid.
+pub const INVITE_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The accounts that one account follows, and those that it blocks.
 pub const MAX_FOLLOWED_ACCOUNTS: usize = 10_000;
 /// The accounts that one post notifies by their handles.

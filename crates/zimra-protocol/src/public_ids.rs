@@ -57,6 +57,11 @@ define_public_id! {
 }
 
 define_public_id! {
+    /// An invitation to a group, which any account that knows it can accept.
+    InviteToken
+}
+
+define_public_id! {
     /// A post.
     PostId
 }

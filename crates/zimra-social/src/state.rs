@@ -130,6 +130,7 @@ checkpoint_fields!(CellState {
     recovery_codes,
     messaging.row_settings,
     reports,
+    messaging.invites,
 });
 
 impl CellState {

@@ -12,6 +12,7 @@ const IMPORTS = new Map([
 	["chat", async () => (await import("./views/chat.js")).renderChat],
 	["new-chat", async () => (await import("./views/group.js")).renderNewChat],
 	["members", async () => (await import("./views/group.js")).renderMembers],
+	["invite", async () => (await import("./views/invite.js")).renderInvite],
 	["notifications", async () => (await import("./views/notifications.js")).renderNotifications],
 	["recovery-code", async () => (await import("./views/recovery.js")).renderCodeCreation],
 	["hidden-chats", async () => (await import("./views/safety.js")).renderHiddenChats],

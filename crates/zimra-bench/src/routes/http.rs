@@ -280,6 +280,14 @@ impl From<&ConversationRequest> for HttpRequest {
                 }));
                 Self::new("PUT", "/positions", &[]).with_body(json!({"items": items}))
             }
+            CreateInvite { conversation_id: id } => {
+                Self::new("POST", "/conversations/*/invite", &[id])
+            }
+            RevokeInvite { conversation_id: id } => {
+                Self::new("DELETE", "/conversations/*/invite", &[id])
+            }
+            GetInvite { token } => Self::new("GET", "/invites/*", &[token]),
+            AcceptInvite { token } => Self::new("POST", "/invites/*/acceptance", &[token]),
             MarkRead { conversation_id: id, sequence } => {
                 Self::new("PUT", "/conversations/*/read", &[id])
                     .with_body(json!({"sequence": sequence}))

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::content::declare_writes;
 use super::{AccountSummary, Attachment, SyncPosition};
 use crate::hash::AddedField;
-use crate::{AccountId, ConversationId, Cursor, IdempotencyKey, MediaId, Timestamp, codec};
+use crate::{
+    AccountId, ConversationId, Cursor, IdempotencyKey, InviteToken, MediaId, Timestamp, codec,
+};
 
 /// A request about conversations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,11 +56,22 @@ pub enum ConversationRequest {
         is_hidden: Option<bool>,
         muted_until: Option<Timestamp>,
     },
+    /// Replaces a group's invitation, as an admin. Returns the `InviteToken`.
+    CreateInvite { conversation_id: ConversationId },
+    /// Ends a group's invitation, as an admin. Returns `Done`.
+    RevokeInvite { conversation_id: ConversationId },
+    /// Returns the `Invite` that a token names.
+    GetInvite { token: InviteToken },
+    /// Joins the group of an invitation. Returns the `Conversation`.
+    AcceptInvite { token: InviteToken },
 }
 
 declare_writes! {
     ConversationRequest {
-        reads: ListMessages, ListConversations, ListConversationsInState, GetConversation;
+        reads: GetInvite, ListMessages, ListConversations, ListConversationsInState, GetConversation;
+        CreateInvite { conversation_id } => ("invite", conversation_id),
+        RevokeInvite { conversation_id } => ("revoke_invite", conversation_id),
+        AcceptInvite { token } => ("accept_invite", token),
         SendMessage { conversation_id, text, options } => (
             [2_u8, 0],
             conversation_id,
@@ -360,6 +373,15 @@ impl Event {
     pub fn measure_total_size(events: &[Self]) -> usize {
         events.iter().map(Self::measure_size).sum()
     }
+}
+
+/// What an invitation shows of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The title, which may be empty.
+    pub title: String,
+    /// The number of members.
+    pub member_count: u32,
 }
 
 /// What an event reports.

@@ -195,6 +195,8 @@ pub enum Response {
     Push(PushStatus),
     Likes(Page<LikeChange>),
     Notifications(Box<NotificationPage>),
+    InviteToken(crate::InviteToken),
+    Invite(super::Invite),
     Upload(Upload),
     MediaPart(Media, FileBytes),
     RecoveryCode(RecoveryCode),

@@ -22,8 +22,8 @@ pub use account::{
 };
 pub use conversation::{
     Conversation, ConversationKind, ConversationRequest, ConversationState, Edit, Event, EventBody,
-    Member, Message, MessageContent, MessageDetails, MessageRange, PeerPositions, PositionUpdate,
-    Reaction, Role, RowStatus, SendOptions,
+    Invite, Member, Message, MessageContent, MessageDetails, MessageRange, PeerPositions,
+    PositionUpdate, Reaction, Role, RowStatus, SendOptions,
 };
 pub use engagement::{LikeChange, Notification, NotificationKind, NotificationPage, PostCounts};
 pub use export::{ExportCursor, ExportPage, ExportedAccount, ExportedPost};

@@ -8,6 +8,7 @@ use zimra_social::messaging::{ChangeGroup, GroupChange};
 use super::admission::{Admission, read_admissions};
 use super::conversations::read_conversation;
 use super::intents::resolve_own_sends;
+use super::invites::{FindInvite, read_invite};
 use super::messages::AreAllBlocked;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
@@ -24,13 +25,13 @@ pub struct CommitChange {
 }
 
 /// A change that a member requests.
-struct ChangeRequest<'a> {
-    membership: Membership<'a>,
+pub(super) struct ChangeRequest<'a> {
+    pub(super) membership: Membership<'a>,
     change: GroupChange,
 }
 
 impl<'a> ChangeRequest<'a> {
-    fn prepare_change(
+    pub(super) fn prepare_change(
         caller: Caller<'a>,
         id: ConversationId,
         change: GroupChange,
@@ -45,7 +46,7 @@ impl<'a> ChangeRequest<'a> {
         Ok((Self { membership, change }, id))
     }
 
-    async fn store_change(self, id: WriteId) -> Result<ReportedView, Error> {
+    pub(super) async fn store_change(self, id: WriteId) -> Result<ReportedView, Error> {
         let Self { membership: Membership { service, caller, conversation }, mut change } = self;
         let mut is_blocked = false;
         if let GroupChange::AddMember(account, role) = change {
@@ -138,6 +139,15 @@ pub(super) async fn commit_change(
     let recipients = match *change {
         GroupChange::AddMember(account, _) if ![actor.cell, account.cell].contains(&cell) => {
             vec![account]
+        }
+        GroupChange::SetInvite(_) => {
+            // The invitation's lifetime starts now.
+            service.advance_clock(cell);
+            Vec::new()
+        }
+        GroupChange::Join(nonce) => {
+            let invite = read_invite(service, &FindInvite((conversation, nonce), actor))?;
+            Vec::from_iter(invite.map(|(inviter, _)| inviter))
         }
         GroupChange::SetTitle(_) => {
             is_blocked = is_title_blocked(service, conversation, actor).await?;

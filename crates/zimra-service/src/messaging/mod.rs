@@ -17,6 +17,7 @@ mod event_batch;
 mod events;
 mod groups;
 mod intents;
+mod invites;
 mod lists;
 mod message_parts;
 mod messages;
@@ -80,6 +81,7 @@ use event_batch::EventBatch;
 use events::{PollEvents, PollSchedule};
 use groups::{CommitChange, MemberAction, MemberChange, TitleChange};
 use intents::FindMessage;
+use invites::{FindInvite, InviteAcceptance, InviteChange};
 use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use positions::PositionsUpdate;
@@ -127,6 +129,7 @@ define_cell_calls! {
             Box::pin(repeat_while_outdated(async || store_annotation(service, call).await))
                 .await
                 .map(Box::new),
+        FindInvite -> Option<(AccountKey, zimra_protocol::api::Invite)> = invites::read_invite(service, call),
         MarkRead -> () = service.propose_command(cell, call.clone()).await,
         GetAdmissions -> Vec<Admission> = admission::get_admissions(service, cell, call),
     }
@@ -198,6 +201,19 @@ pub(crate) async fn handle_request(
         ConversationRequest::MarkRead { conversation_id, sequence } => {
             let input = (conversation_id, sequence);
             Box::pin(execute_write::<ReadPositionUpdate>(service, request, input)).await
+        }
+        ConversationRequest::CreateInvite { conversation_id } => {
+            Box::pin(execute_write::<InviteChange>(service, request, (conversation_id, true))).await
+        }
+        ConversationRequest::RevokeInvite { conversation_id } => {
+            Box::pin(execute_write::<InviteChange>(service, request, (conversation_id, false)))
+                .await
+        }
+        ConversationRequest::GetInvite { token } => {
+            Box::pin(invites::get_invite(service, admit_reader()?, token)).await
+        }
+        ConversationRequest::AcceptInvite { token } => {
+            Box::pin(execute_write::<InviteAcceptance>(service, request, token)).await
         }
         ConversationRequest::SetTitle { conversation_id, ref title } => {
             Box::pin(execute_write::<TitleChange>(service, request, (conversation_id, title))).await

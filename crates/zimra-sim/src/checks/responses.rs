@@ -256,6 +256,8 @@ impl Checks {
             SetTitle { .. } | AddMember { .. } | RemoveMember { .. } => {
                 matches!(code, NotFound | Forbidden)
             }
+            CreateInvite { .. } | RevokeInvite { .. } => matches!(code, NotFound | Forbidden),
+            GetInvite { .. } | AcceptInvite { .. } => matches!(code, NotFound | Blocked),
             // The target may be deleted, or be no message.
             SetReaction { .. } => code == NotFound,
             EditMessage { .. } => matches!(code, NotFound | ErrorCode::LimitExceeded),

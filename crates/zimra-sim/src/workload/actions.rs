@@ -144,6 +144,9 @@ impl Session {
                 user.posts.borrow_mut().push(post_id);
                 self.device.simulation.workload.posts.borrow_mut().push(post_id);
             }
+            Response::InviteToken(token) => {
+                self.device.simulation.workload.invites.borrow_mut().push(token)
+            }
             Response::Feed(page) => {
                 self.cursors.feed.record_page(page.next_cursor, page.since_cursor)
             }

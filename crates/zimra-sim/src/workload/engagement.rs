@@ -1,13 +1,16 @@
-//! Likes, reposts and notifications, and the counts that the final reads must show.
+//! Likes, reposts, notifications and invitations, and the counts that the final reads must show.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zimra_protocol::api::{NotificationKind, PageQuery, Post, PostRequest, Response};
+use zimra_protocol::api::{
+    ConversationRequest, NotificationKind, PageQuery, Post, PostRequest, Response,
+};
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountId, PostId};
 
 use super::Session;
 use super::read_back::check_equal;
+use crate::simulation::Simulation;
 
 impl Session {
     /// Makes one request at a time, and repeats each like until it is answered. So the account's
@@ -19,6 +22,10 @@ impl Session {
             let interval_ms = 2 * simulation.parameters.max_action_interval_ms;
             simulation.sleep_for(random.draw_duration(0..interval_ms)).await;
             simulation.wait_until(|| !simulation.cluster.borrow().is_stopped()).await;
+            if let Some(request) = self.build_invite_request() {
+                self.perform_request(self.device.build_request(request)).await?;
+                continue;
+            }
             // The first posts get many likes, also once they are archived.
             let length = workload.posts.borrow().len().min(random.choose_item(&[3, usize::MAX]));
             let Some(post_id) = random.try_choose_item(&workload.posts.borrow()[..length]) else {
@@ -36,6 +43,21 @@ impl Session {
             self.perform_request(self.device.build_request(request)).await?;
         }
         Ok(())
+    }
+
+    fn build_invite_request(&self) -> Option<ConversationRequest> {
+        let Simulation { random, workload, .. } = &*self.device.simulation;
+        match random.draw_number(0..20) {
+            0 => {
+                let ids = Vec::from_iter(self.user.conversations.borrow().keys().copied());
+                let conversation_id = random.try_choose_item(&ids)?;
+                Some(ConversationRequest::CreateInvite { conversation_id })
+            }
+            1 => Some(ConversationRequest::AcceptInvite {
+                token: *workload.invites.borrow().last()?,
+            }),
+            _ => None,
+        }
     }
 
     async fn set_liked(&self, post_id: PostId, is_liked: bool) -> Result<(), String> {

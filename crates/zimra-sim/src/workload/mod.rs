@@ -36,6 +36,7 @@ pub(crate) struct Workload {
     sessions: RefCell<Vec<Rc<Session>>>,
     /// Every acknowledged post.
     posts: RefCell<Vec<PostId>>,
+    invites: RefCell<Vec<zimra_protocol::InviteToken>>,
     likes: RefCell<engagement::Likes>,
     /// Every acknowledged file.
     files: RefCell<Vec<MediaId>>,

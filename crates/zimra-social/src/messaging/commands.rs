@@ -87,6 +87,10 @@ pub enum GroupChange {
     SetTitle(String),
     /// [`Self::AddMember`] for a suspended or deleted account, which gains no membership or role.
     AddHiddenMember(AccountKey, Option<Role>),
+    /// Replaces the invitation with one that has this nonce, or revokes it.
+    SetInvite(Option<u32>),
+    /// Adds the actor, by the invitation with this nonce.
+    Join(u32),
 }
 
 /// Changes a group, in its home cell.

@@ -11,6 +11,7 @@ use super::content::{Content, encode_content};
 use super::conversations::{Conversations, Group};
 use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
+use super::invites::{create_invite_error, find_invite, update_invite};
 use super::sends::{check_sender, is_blocked_between};
 use super::succession::{find_successor, is_active, queue_promotion};
 use crate::accounts::WriteFingerprint;
@@ -107,6 +108,7 @@ pub(super) fn change_group(
     if let Some(group) = state.messaging.conversations.groups.get_mut(&conversation) {
         group.recent_changes.record_write(write);
     }
+    update_invite(state, command);
     for content in contents {
         append_change(state, conversation, actor, content, now, effects);
     }
@@ -153,6 +155,12 @@ fn plan_records(
     group: &Group,
     command: &ChangeGroup,
 ) -> Result<Vec<Content>, Error> {
+    if let GroupChange::Join(nonce) = command.change {
+        let invite = find_invite(state, (command.conversation, nonce), command.actor);
+        let (inviter, _) = invite.ok_or_else(create_invite_error)?;
+        let addition = ChangeGroup { actor: inviter, ..command.clone() };
+        return Ok(Vec::from_iter(plan_addition(state, group, &addition, command.actor, None)?));
+    }
     let actor = group.get_member(command.actor).ok_or_else(create_not_found_error)?;
     let is_leaving =
         matches!(command.change, GroupChange::RemoveMember(account) if account == command.actor);
@@ -176,6 +184,7 @@ fn plan_records(
                 demotion => Vec::from_iter(demotion),
             }
         }
+        GroupChange::SetInvite(_) | GroupChange::Join(_) => Vec::new(),
         GroupChange::RemoveMember(account) => plan_removal(state, group, account),
     })
 }

@@ -22,6 +22,7 @@ mod groups;
 mod import;
 mod inbox;
 mod intents;
+mod invites;
 mod own_notices;
 mod peer_names;
 mod pending;
@@ -69,6 +70,7 @@ pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
+pub use invites::{create_invite_error, find_invite};
 pub use own_notices::{build_sender_preview, is_notice_merged};
 pub use peer_names::{
     Names, NamesNotice, NamesUpdate, NumberedNamesNotice, VersionedNames, build_names_notices,
@@ -146,6 +148,7 @@ pub struct Messaging {
     pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
     /// Which rows are hidden or muted, and who may start a conversation.
     pub row_settings: RowSettings,
+    pub(crate) invites: Table<ConversationKey, invites::StoredInvite>,
 }
 
 impl Messaging {

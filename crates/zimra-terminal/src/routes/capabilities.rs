@@ -22,6 +22,7 @@ const FEATURES: &[&str] = &[
     "expand",
     "export",
     "followers",
+    "invites",
     "likes",
     "minimal_replies",
     "notifications",

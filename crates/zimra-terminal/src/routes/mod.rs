@@ -9,6 +9,7 @@ mod events;
 mod expansion;
 mod export;
 mod graph;
+mod invites;
 mod media;
 mod messages;
 mod moderation;
@@ -48,6 +49,7 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(export::build_router())
         .merge(graph::build_router())
         .merge(people::build_router())
+        .merge(invites::build_router())
         .merge(posts::build_router())
         .merge(engagement::build_router())
         .merge(conversations::build_router())

@@ -1,9 +1,10 @@
 // Starting a conversation, and managing its members.
 
-import {callApi, generateKey, lookUpHandle, retryCall} from "../api.js";
+import {callApi, lookUpHandle} from "../api.js";
 import {ElementCache, createElement, showToast, updateChildren} from "../dom.js";
 import {conversations, inboxChanged, loadConversation} from "../inbox.js";
 import {getDisplayName} from "../names.js";
+import {openConversation} from "../open-conversation.js";
 import {isOwnAccount} from "../session.js";
 import {
 	renderAccountItem,
@@ -16,21 +17,8 @@ import {
 	renderScrollArea,
 	renderSubmitButton,
 } from "./components.js";
+import {renderInviteControls} from "./invite.js";
 import {renderChatControls} from "./safety.js";
-
-/**
- * Creates a conversation, or finds the direct one, and shows it.
- * @param {{member_ids: string[], title?: string}} body
- * @param {AbortSignal} [signal]
- */
-export async function openConversation(body, signal) {
-	const key = generateKey();
-	const conversation = await retryCall(
-		() => callApi("POST", "/conversations", body, {key, signal}),
-		signal,
-	);
-	location.assign(`#/chat/${conversation.conversation_id}`);
-}
 
 /** @type {View} */
 export function renderNewChat(signal) {
@@ -72,8 +60,14 @@ export function renderMembers(signal, conversationId) {
 		renderField("Handle", {name: "handle", required: true, autocapitalize: "none"}),
 		renderSubmitButton("Add"),
 	);
-	const adminForms = createElement("div", {hidden: true}, titleForm, memberForm);
 	const [controls, elements] = [createElement("div", "stack"), new ElementCache()];
+	const adminForms = createElement(
+		"div",
+		{hidden: true},
+		titleForm,
+		memberForm,
+		renderInviteControls(path),
+	);
 	inboxChanged.addListener(() => {
 		const conversation = conversations.get(conversationId);
 		if (!conversation?.members) return;

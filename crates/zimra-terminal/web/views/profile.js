@@ -11,6 +11,7 @@ import {
 } from "../api.js";
 import {createElement, updateChildren} from "../dom.js";
 import {loadFile, prepareFile, uploadFile} from "../files.js";
+import {openConversation} from "../open-conversation.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {signOut} from "../sign-out.js";
@@ -28,7 +29,6 @@ import {
 	renderText,
 } from "./components.js";
 import {PAGE_POST_COUNT, loadPosts, postDeleted, renderPost, updateAuthor} from "./posts.js";
-import {openConversation} from "./group.js";
 
 const AVATAR_EDGE_PX = 256;
 /** The profile shows an account's older posts, so a follow need not bury the feed in them. */

@@ -83,6 +83,10 @@ const CASES: &str = r#"
 403 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$blocked
 204 403 404 404 404 401 401  DELETE /v1/conversations/$group/members/$guest
 204 403 404 404 404 401 401  PUT /v1/conversations/$group/members/$member {"role": "admin"}
+200 200 404 200 403 401 401  GET /v1/invites/$invite
+200 200 404 200 403 401 401  POST /v1/invites/$invite/acceptance
+201 201 404 403 404 401 401  POST /v1/conversations/$group/invite
+204 204 404 403 404 401 401  DELETE /v1/conversations/$group/invite
 200 200 200 200 200 401 401  GET /v1/events
 200 200 200 200 200 200 200  GET /v1/capabilities
 201 201 201 201 201 401 401  POST /v1/media?purpose=post&content_type=image/png text
@@ -119,6 +123,7 @@ impl Fixture {
         let group = create_conversation("group", json!({"member_ids": member_ids}));
         let direct = create_conversation("", json!({"member_ids": [blocked.account_id]}));
         owner.post(&format!("/v1/conversations/{group}/messages"), "1", json!({"text": "text"}));
+        let invite = owner.post(&format!("/v1/conversations/{group}/invite"), "invite", json!({}));
         let (revoked, revoked_session) = owner.add_device();
         for (method, path) in [
             ("DELETE", format!("/v1/conversations/{group}/members/{}", former.account_id)),
@@ -144,6 +149,7 @@ impl Fixture {
             ("$guest", guest.account_id),
             ("$group", group),
             ("$direct", direct),
+            ("$invite", get_text(&invite, "invite_token")),
             ("$sequence", "1".to_owned()),
             ("$session", owner.add_device().1),
             ("$post", post),

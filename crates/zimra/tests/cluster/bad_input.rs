@@ -25,6 +25,8 @@ const CASES: &str = r#"
 404 not_found repost_of POST /v1/posts {"repost_of": "$unknown_id"}
 404 not_found - PUT /v1/posts/$unknown_id/like
 400 invalid_request ids GET /v1/posts
+404 not_found token GET /v1/invites/malformed
+404 not_found - POST /v1/invites/$unknown_id/acceptance
 400 invalid_request prefix GET /v1/accounts/search?prefix=ab
 400 invalid_request limit GET /v1/accounts/search?prefix=abc&limit=21
 400 invalid_request backfill_count PUT /v1/following/$unknown_id {"backfill_count": 21}
@@ -127,6 +129,7 @@ fn every_write_refuses_an_unknown_field() {
     for (path, operations) in document["paths"].as_object().unwrap() {
         let path = path.replace("{id}", UNKNOWN_ID).replace("{account_id}", UNKNOWN_ID);
         let path = path.replace("{sequence}", "1").replace("{reply_id}", UNKNOWN_ID);
+        let path = path.replace("{token}", UNKNOWN_ID);
         for (method, operation) in operations.as_object().unwrap() {
             let is_file =
                 operation["requestBody"]["content"]["application/octet-stream"].is_object();

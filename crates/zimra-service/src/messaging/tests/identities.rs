@@ -94,6 +94,17 @@ fn stored_results_match_their_golden_file() {
         ),
         ("set_title", SetTitle { conversation_id, title: text() }.into()),
         ("add_member", AddMember { conversation_id, account_id, role: Some(Role::Admin) }.into()),
+        ("create_invite", ConversationRequest::CreateInvite { conversation_id }.into()),
+        ("revoke_invite", ConversationRequest::RevokeInvite { conversation_id }.into()),
+        (
+            "accept_invite",
+            ConversationRequest::AcceptInvite {
+                token: cipher
+                    .encrypt_invite(cipher.decrypt_conversation(conversation_id).unwrap(), 0)
+                    .unwrap(),
+            }
+            .into(),
+        ),
         ("remove_member", RemoveMember { conversation_id, account_id }.into()),
         ("mark_read", MarkRead { conversation_id: direct_id, sequence: 1 }.into()),
         ("delete_message", DeleteMessage { conversation_id: direct_id, sequence: 1 }.into()),

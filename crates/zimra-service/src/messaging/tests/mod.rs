@@ -14,6 +14,7 @@ mod groups;
 mod harassment;
 mod identities;
 mod intents;
+mod invites;
 mod late_calls;
 mod lists;
 mod model;
