@@ -18,7 +18,7 @@ use super::windows::GOODPUT_TIMEOUT;
 use crate::population::get_centre;
 use crate::samples::{Sample, SampleKind};
 
-pub(super) const OPERATION_CLASSES: [&str; 10] = [
+pub(super) const OPERATION_CLASSES: [&str; 11] = [
     "send",
     "local_send",
     "far_send",
@@ -29,6 +29,7 @@ pub(super) const OPERATION_CLASSES: [&str; 10] = [
     "first_load",
     "history_page",
     "relation_change",
+    "like",
 ];
 /// A city with fewer handoff sends has no meaningful 99th percentile.
 const MIN_CITY_SAMPLES: u64 = 100;
