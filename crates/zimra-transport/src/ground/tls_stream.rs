@@ -5,20 +5,15 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use rustls::client::UnbufferedClientConnection;
-use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::TransportError;
 use crate::handshake::Preamble;
-use crate::tls::TlsConfig;
-use crate::{Role, TransportError};
+use crate::tls::{Session, TlsConfig};
 
 /// One system call reads a whole feed page.
 const MIN_READ_BYTES: usize = 14 * 1024;
-const MAX_RECORD_BYTES: usize = 16 * 1024;
-/// Covers a record's header and tag, and a key update before it.
-const MAX_RECORD_OVERHEAD_BYTES: usize = 128;
 /// Linux keeps delaying its acknowledgements until one has waited this long for a write.
 const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(40);
 
@@ -29,7 +24,7 @@ pub(super) struct TlsStream {
     /// Ciphertext that the socket has not taken yet.
     output: Vec<u8>,
     last_write_at: Option<Instant>,
-    session: UnbufferedClientConnection,
+    session: Session,
 }
 
 impl TlsStream {
@@ -39,17 +34,9 @@ impl TlsStream {
         tls: &TlsConfig,
         preamble: Preamble,
     ) -> Result<Self, TransportError> {
-        let session =
-            UnbufferedClientConnection::new(tls.client.clone(), Role::Host.to_server_name())?;
-        let mut stream = Self {
-            socket,
-            input: Vec::new(),
-            output: preamble.into(),
-            last_write_at: None,
-            session,
-        };
-        stream.process_records(&[], &mut Vec::new())?;
-        Ok(stream)
+        let mut output = preamble.into();
+        let session = Session::connect(tls, &mut output)?;
+        Ok(Self { socket, input: Vec::new(), output, last_write_at: None, session })
     }
 
     /// Authenticates the satellite. The last messages are written with the first plaintext.
@@ -57,7 +44,7 @@ impl TlsStream {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<(), TransportError>> {
-        while self.session.is_handshaking() {
+        while !self.session.is_established() {
             ready!(self.poll_flush(context))?;
             ready!(self.poll_read(context, &mut Vec::new()))?;
         }
@@ -74,7 +61,7 @@ impl TlsStream {
         self.input.reserve(MIN_READ_BYTES);
         Poll::Ready(match ready!(pin!(self.socket.read_buf(&mut self.input)).poll(context))? {
             0 => Err(TransportError::Closed),
-            _ => self.process_records(&[], plaintext),
+            _ => self.decrypt_input(plaintext),
         })
     }
 
@@ -90,8 +77,8 @@ impl TlsStream {
         if self.last_write_at.replace(now).is_none_or(|it| now - it >= DELAYED_ACK_TIMEOUT) {
             self.socket.set_quickack(false)?;
         }
-        // `poll_read` leaves no whole record, so nothing is received here.
-        self.process_records(plaintext, &mut Vec::new())
+        let is_encrypted = self.session.encrypt_bytes(plaintext, &mut self.output);
+        if is_encrypted { Ok(()) } else { Err(TransportError::Closed) }
     }
 
     pub(super) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -102,55 +89,13 @@ impl TlsStream {
         Poll::Ready(Ok(()))
     }
 
-    /// Decrypts the whole records of `input` into `received`, then encrypts `sent` into `output`.
-    fn process_records(
-        &mut self,
-        sent: &[u8],
-        received: &mut Vec<u8>,
-    ) -> Result<(), TransportError> {
-        let (mut offset, mut is_blocked) = (0, false);
-        while !is_blocked {
-            let UnbufferedStatus { discard, state } =
-                self.session.process_tls_records(&mut self.input[offset..]);
-            offset += discard;
-            match state? {
-                ConnectionState::ReadTraffic(mut state) => {
-                    while let Some(record) = state.next_record().transpose()? {
-                        received.extend_from_slice(record.payload);
-                        offset += record.discard;
-                    }
-                }
-                ConnectionState::EncodeTlsData(mut state) => {
-                    append_records(&mut self.output, MAX_RECORD_BYTES, |it| state.encode(it))?;
-                }
-                ConnectionState::TransmitTlsData(state) => state.done(),
-                ConnectionState::WriteTraffic(mut state) if !sent.is_empty() => {
-                    append_records(&mut self.output, sent.len(), |it| state.encrypt(sent, it))?;
-                    is_blocked = true;
-                }
-                ConnectionState::WriteTraffic(_) | ConnectionState::BlockedHandshake => {
-                    is_blocked = true;
-                }
-                _ => return Err(TransportError::Closed),
-            }
+    fn decrypt_input(&mut self, plaintext: &mut Vec<u8>) -> Result<(), TransportError> {
+        let Self { input, output, session, .. } = self;
+        let length_bytes = input.len();
+        let rest = session.decrypt_bytes(input, plaintext, output)?;
+        if rest.len() < length_bytes {
+            *input = rest.to_vec();
         }
-        if offset > 0 {
-            self.input = self.input[offset..].to_vec();
-        }
-        Ok(())
+        if session.has_remote_finished() { Err(TransportError::Closed) } else { Ok(()) }
     }
-}
-
-/// Appends what `write_records` produces from at most `plaintext_bytes`.
-fn append_records<E: std::error::Error + Send + Sync + 'static>(
-    output: &mut Vec<u8>,
-    plaintext_bytes: usize,
-    write_records: impl FnOnce(&mut [u8]) -> Result<usize, E>,
-) -> io::Result<()> {
-    let overhead_bytes = plaintext_bytes.div_ceil(MAX_RECORD_BYTES) * MAX_RECORD_OVERHEAD_BYTES;
-    let start = output.len();
-    output.resize(start + plaintext_bytes + overhead_bytes, 0);
-    let result = write_records(&mut output[start..]);
-    output.truncate(start + result.as_ref().unwrap_or(&0));
-    result.map(drop).map_err(io::Error::other)
 }

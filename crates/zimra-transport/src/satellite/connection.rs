@@ -187,8 +187,8 @@ impl Connection {
         remote_address: IpAddr,
         hello: Hello,
     ) -> Result<Received, TransportError> {
-        let certificate = self.stream.get_remote_certificate()?;
-        let role = Role::from_certificate(certificate).ok_or(TransportError::OtherCluster)?;
+        let certificate = self.stream.tls.take_remote_certificate()?;
+        let role = Role::from_certificate(&certificate).ok_or(TransportError::OtherCluster)?;
         let mut hasher = DefaultHasher::new();
         (certificate.as_ref(), remote_address).hash(&mut hasher);
 

@@ -193,7 +193,7 @@ impl Endpoint {
         let Some(mut connection) = self.remove_connection(id) else { return };
         // The remote end learns of a refusal or a TLS alert only if the socket takes it now.
         let traffic = self.metrics.get_traffic(&connection);
-        let _ = connection.stream.flush_output(&mut traffic.sent_bytes);
+        let _ = connection.stream.flush_output(&mut self.buffers, &mut traffic.sent_bytes);
         log_closure(&connection, cause);
         self.metrics.slow_client_count += u64::from(matches!(cause, TransportError::QueueFull));
         match connection.state {

@@ -23,6 +23,7 @@ use super::bundle::Bundles;
 use super::connection::{Connection, Received, State};
 use super::peer::Peer;
 use super::poller::{EndpointId, Poller};
+use super::stream::SharedBuffers;
 use super::{ConnectionId, Network};
 use crate::emulation::DelayQueue;
 use crate::{PRIORITY_COUNT, Service, read_clocks};
@@ -105,7 +106,7 @@ pub struct Endpoint {
     blocked_bytes_by_client: FxHashMap<ConnectionId, usize>,
     blocked_bytes: usize,
     client_output: ClientOutput,
-    read_buffer: Box<[u8]>,
+    buffers: SharedBuffers,
     received: Vec<Received>,
     events: Vec<Event>,
     metrics: Metrics,
@@ -135,7 +136,7 @@ impl Endpoint {
             blocked_bytes_by_client: FxHashMap::default(),
             blocked_bytes: 0,
             client_output: ClientOutput::default(),
-            read_buffer: vec![0; receive::get_read_bytes(service)].into(),
+            buffers: SharedBuffers::new(receive::get_read_bytes(service)),
             received: Vec::new(),
             events: Vec::new(),
             metrics: Metrics::default(),

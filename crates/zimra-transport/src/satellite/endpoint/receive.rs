@@ -175,7 +175,8 @@ impl Endpoint {
         budget: ReadBudget,
     ) -> Option<MonotonicTime> {
         let mut newest_read_time = None;
-        let (limit_bytes, mut spent_bytes) = (budget.read_bytes.min(self.read_buffer.len()), 0);
+        let (limit_bytes, mut spent_bytes) =
+            (budget.read_bytes.min(self.buffers.get_max_read_bytes()), 0);
         for _ in 0..get_queue(self).len() {
             if spent_bytes >= budget.turn_bytes {
                 break;
@@ -203,16 +204,16 @@ impl Endpoint {
             State::Accepting(_) | State::Connecting(_) => HANDSHAKE_READ_COST_BYTES,
             _ => READ_COST_BYTES,
         };
-        let byte_count = connection.stream.read_input(&mut self.read_buffer[..limit_bytes])?;
+        let byte_count = connection.stream.read_input(&mut self.buffers, limit_bytes)?;
         let queue_delay = self.now.monotonic - connection.input_arrived_by;
         *spent_bytes += byte_count;
         self.metrics.get_traffic(connection).received_bytes += byte_count as u64;
         connection.idle_interval_count = 0;
         // TLS or the hello may need an answer. Flushing nothing makes no system call.
-        if !matches!(connection.state, State::Terminal(_)) || connection.stream.has_tls_output() {
+        if !matches!(connection.state, State::Terminal(_)) {
             connection.queue_for_write(id, &mut self.writable);
         }
-        let has_remote_finished = connection.stream.has_remote_finished;
+        let has_remote_finished = connection.stream.tls.has_remote_finished();
 
         let mut received = mem::take(&mut self.received);
         let result =

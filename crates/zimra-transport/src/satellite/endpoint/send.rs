@@ -136,7 +136,7 @@ impl Endpoint {
         let sent_bytes = &mut self.metrics.client_traffic.sent_bytes;
         if connection.stream.count_unsent_bytes() >= MIN_EARLY_WRITE_BYTES
             && !connection.is_write_blocked
-            && connection.stream.flush_output(sent_bytes).is_ok()
+            && connection.stream.flush_output(&mut self.buffers, sent_bytes).is_ok()
             && next.stream.output.is_empty()
         {
             std::mem::swap(&mut connection.stream.output, &mut next.stream.output);
@@ -161,7 +161,7 @@ impl Endpoint {
             has_more = !peer.queues.is_empty();
         }
         let sent_bytes = &mut self.metrics.get_traffic(connection).sent_bytes;
-        match connection.stream.flush_output(sent_bytes) {
+        match connection.stream.flush_output(&mut self.buffers, sent_bytes) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 connection.is_write_blocked = true
             }

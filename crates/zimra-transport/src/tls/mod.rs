@@ -1,6 +1,11 @@
 //! The TLS settings of every connection: TLS 1.3, a certificate on both sides, the cluster's
 //! certificate authority as the only root, and the wire version as the ALPN protocol.
 
+mod records;
+mod session;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use rustls::client::Resumption;
@@ -10,6 +15,9 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use zimra_protocol::{OLDEST_PEER_RELEASE, RELEASE};
+
+pub(crate) use self::records::MAX_RECORD_BYTES;
+pub(crate) use self::session::Session;
 
 /// The settings for opening and for accepting connections with one certificate.
 #[derive(Clone)]
@@ -55,6 +63,7 @@ impl TlsConfig {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
 }
