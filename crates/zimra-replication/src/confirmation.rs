@@ -35,6 +35,32 @@ pub struct ReadTicket {
     pub(crate) term: Term,
 }
 
+impl ReadTicket {
+    /// Returns whether the same engine created this ticket before `other`.
+    pub fn is_older_than(&self, other: &Self) -> bool {
+        self.id < other.id
+    }
+}
+
+/// Tells when to check which requested tickets. It changes before one gets its result, and at each
+/// heartbeat. Most tickets are therefore checked once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TicketProgress {
+    pub(crate) version: u64,
+    end_id: u64,
+}
+
+impl TicketProgress {
+    /// Returns false while the requested `ticket`, and each later one, need not be checked.
+    pub fn covers_ticket(&self, ticket: &ReadTicket) -> bool {
+        ticket.id < self.end_id
+    }
+
+    pub(crate) fn raise(&mut self, end_id: u64) {
+        *self = Self { version: self.version + 1, end_id: self.end_id.max(end_id) };
+    }
+}
+
 /// The transferred leases whose replicas were removed lately: for each group and term, the id below
 /// which tickets are confirmed, and the time of the removal.
 #[derive(Default)]

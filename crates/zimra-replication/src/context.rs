@@ -22,7 +22,9 @@ use crate::message::{Epoch, GroupMessage, Incarnation};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::tombstones::{Tombstone, Tombstones};
-use crate::{CandidateRanker, Config, Event, StandbyPolicy, WallClock, WitnessSorter};
+use crate::{
+    CandidateRanker, Config, Event, StandbyPolicy, TicketProgress, WallClock, WitnessSorter,
+};
 
 pub(crate) struct Context<M: StateMachine> {
     pub(crate) config: Config,
@@ -52,8 +54,9 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) lease_grants: LeaseGrants,
     pub(crate) retired_leases: RetiredLeases,
     pub(crate) confirmation_round_trips: Histogram,
-    /// Rises with each event that may give a ticket its result.
-    pub(crate) ticket_version: u64,
+    pub(crate) ticket_progress: TicketProgress,
+    /// Whether `ticket_progress` was raised since the engine last examined all awaited tickets.
+    pub(crate) is_ticket_scan_due: bool,
     pub(crate) tombstones: Tombstones,
     pub(crate) checkpoint_sender: CheckpointSender,
     pub(crate) checkpoint_writer: CheckpointWriter,
@@ -96,7 +99,8 @@ impl<M: StateMachine> Context<M> {
             peers: Peers::default(),
             lease_grants: LeaseGrants::new(Epoch(incarnation)),
             confirmation_round_trips: Histogram::default(),
-            ticket_version: 0,
+            ticket_progress: TicketProgress::default(),
+            is_ticket_scan_due: false,
             retired_leases: RetiredLeases::default(),
             tombstones: Tombstones::new(config.max_tombstone_count),
             checkpoint_sender: CheckpointSender::new(&config),
@@ -117,6 +121,17 @@ impl<M: StateMachine> Context<M> {
     pub(crate) fn allocate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
+    }
+
+    /// Records that the tickets with ids below `end_id` may have their results.
+    pub(crate) fn raise_ticket_progress(&mut self, end_id: u64) {
+        self.ticket_progress.raise(end_id);
+        self.is_ticket_scan_due = true;
+    }
+
+    /// Like [`Self::raise_ticket_progress`], for all tickets so far.
+    pub(crate) fn review_all_tickets(&mut self) {
+        self.raise_ticket_progress(self.last_id + 1);
     }
 
     /// Returns a time between `delay` and twice `delay` from now.

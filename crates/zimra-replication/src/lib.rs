@@ -48,7 +48,7 @@ pub use api::{
     Role, WallClock, WitnessSorter,
 };
 pub use config::Config;
-pub use confirmation::ReadTicket;
+pub use confirmation::{ReadTicket, TicketProgress};
 pub use defects::Defect;
 #[cfg(any(test, feature = "defects"))]
 pub use defects::set_defect;

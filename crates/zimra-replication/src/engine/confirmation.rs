@@ -1,9 +1,12 @@
 //! The engine's interface to [`crate::confirmation`].
 
-use zimra_protocol::{GroupId, Histogram, StateMachine};
+use zimra_protocol::{GroupId, Histogram, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
-use crate::ReadTicket;
+use crate::context::Context;
+use crate::message::Epoch;
+use crate::replica::Replica;
+use crate::{ReadTicket, TicketProgress};
 
 impl<M: StateMachine> Engine<M> {
     /// Marks the start of a read, after its request has arrived. Only the holder gets a ticket.
@@ -25,12 +28,14 @@ impl<M: StateMachine> Engine<M> {
     pub fn request_confirmation(&mut self, ticket: ReadTicket) {
         let newest = self.awaited_tickets.entry(ticket.group).or_insert(ticket);
         *newest = ticket.max(*newest);
-        self.scanned_ticket_version = None;
+        if self.newly_awaited_groups.last() != Some(&ticket.group) {
+            self.newly_awaited_groups.push(ticket.group);
+        }
     }
 
-    /// Returns a number that changes before a requested ticket gets its result, and at each heartbeat.
-    pub fn get_ticket_version(&self) -> u64 {
-        self.context.ticket_version
+    /// Returns which of the requested tickets may have a result.
+    pub fn get_ticket_progress(&self) -> TicketProgress {
+        self.context.ticket_progress
     }
 
     /// Returns the round trips of confirmation requests. One request to each peer is timed at a time.
@@ -38,22 +43,57 @@ impl<M: StateMachine> Engine<M> {
         &self.context.confirmation_round_trips
     }
 
-    pub(super) fn send_confirmation_requests(&mut self) {
-        if self.scanned_ticket_version == Some(self.context.ticket_version)
-            && self.next_confirmation_request_at.is_none_or(|time| self.context.now < time)
+    pub(super) fn handle_confirmation_response(
+        &mut self,
+        from: SatelliteId,
+        id: u64,
+        epoch: Option<Epoch>,
+    ) {
+        let context = &mut self.context;
+        context.raise_ticket_progress(id);
+        if let Some(peer) = context.peers.get_mut(from)
+            && let Some(sent_at) = peer.confirmation.handle_response(id, epoch)
         {
-            return;
+            context.confirmation_round_trips.add_sample(context.now - sent_at);
         }
-        let (mut deadline, ticket_count) = (None, self.awaited_tickets.len());
-        self.awaited_tickets.retain(|group, &mut ticket| {
-            let request_at = (self.replicas.get(group))
-                .filter(|replica| replica.check_ticket(&self.context.peers, ticket).is_none())
-                .and_then(|replica| replica.request_confirmation(&mut self.context, ticket));
-            deadline = deadline.into_iter().chain(request_at).min();
-            request_at.is_some()
-        });
-        self.next_confirmation_request_at = deadline;
-        self.context.ticket_version += u64::from(self.awaited_tickets.len() < ticket_count);
-        self.scanned_ticket_version = Some(self.context.ticket_version);
     }
+
+    /// Examines the new tickets. It examines all after a response, and when a request is due.
+    pub(super) fn send_confirmation_requests(&mut self) {
+        let Self { context, replicas, awaited_tickets, newly_awaited_groups, .. } = self;
+        let deadline = &mut self.next_confirmation_request_at;
+        let is_scan_due = std::mem::take(&mut context.is_ticket_scan_due)
+            || deadline.is_some_and(|time| time <= context.now);
+        deadline.take_if(|_| is_scan_due);
+        let mut is_awaited = |ticket: ReadTicket| {
+            let replica = replicas.get(&ticket.group).map(Box::as_ref);
+            let request_at = request_if_undecided(context, replica, ticket);
+            *deadline = deadline.iter().copied().chain(request_at).min();
+            request_at.is_some()
+        };
+        if is_scan_due {
+            newly_awaited_groups.clear();
+            awaited_tickets.retain(|_, &mut ticket| is_awaited(ticket));
+        }
+        for group in newly_awaited_groups.drain(..) {
+            if awaited_tickets.get(&group).is_some_and(|&ticket| !is_awaited(ticket)) {
+                awaited_tickets.remove(&group);
+            }
+        }
+    }
+}
+
+/// Returns when `ticket` needs its next request, if it does.
+fn request_if_undecided<M: StateMachine>(
+    context: &mut Context<M>,
+    replica: Option<&Replica<M>>,
+    ticket: ReadTicket,
+) -> Option<MonotonicTime> {
+    let request_at = (replica.filter(|it| it.check_ticket(&context.peers, ticket).is_none()))
+        .and_then(|replica| replica.request_confirmation(context, ticket));
+    // A commit may have confirmed it, and then no response follows.
+    if request_at.is_none() && !context.ticket_progress.covers_ticket(&ticket) {
+        context.ticket_progress.raise(ticket.id + 1);
+    }
+    request_at
 }

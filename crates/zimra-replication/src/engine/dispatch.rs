@@ -56,12 +56,8 @@ impl<M: StateMachine> Engine<M> {
                     engine.answer_confirmation_request(sender, id)
                 }
                 Message::ConfirmationResponse { incarnation, id, epoch } => {
-                    engine.context.ticket_version += 1;
-                    if incarnation == engine.context.outbox.get_incarnation()
-                        && let Some(peer) = engine.context.peers.get_mut(from)
-                        && let Some(sent_at) = peer.confirmation.handle_response(id, epoch)
-                    {
-                        engine.context.confirmation_round_trips.add_sample(now - sent_at);
+                    if incarnation == engine.context.outbox.get_incarnation() {
+                        engine.handle_confirmation_response(from, id, epoch);
                     }
                 }
                 Message::Group(group, message) => {

@@ -49,10 +49,10 @@ pub struct Engine<M: StateMachine> {
     timers: BTreeSet<(MonotonicTime, GroupId)>,
     next_peer_sweep_at: MonotonicTime,
     /// The newest ticket of each group that waits for a confirmation.
-    awaited_tickets: BTreeMap<GroupId, ReadTicket>,
+    awaited_tickets: FxHashMap<GroupId, ReadTicket>,
+    /// The groups whose entries in `awaited_tickets` have changed since the last turn.
+    newly_awaited_groups: Vec<GroupId>,
     next_confirmation_request_at: Option<MonotonicTime>,
-    /// The ticket version at the last scan of `awaited_tickets`, unless one was added since.
-    scanned_ticket_version: Option<u64>,
     repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
@@ -81,9 +81,9 @@ impl<M: StateMachine> Engine<M> {
             dirty_groups: Vec::new(),
             timers: BTreeSet::new(),
             next_peer_sweep_at: now,
-            awaited_tickets: BTreeMap::new(),
+            awaited_tickets: FxHashMap::default(),
+            newly_awaited_groups: Vec::new(),
             next_confirmation_request_at: None,
-            scanned_ticket_version: None,
             repair: Repair::default(),
             was_paused: false,
             probes: Vec::new(),
@@ -443,7 +443,7 @@ impl<M: StateMachine> Engine<M> {
         if let Some(deadline) = replica.deadline {
             self.timers.remove(&(deadline, group));
         }
-        self.context.ticket_version += 1;
+        self.context.review_all_tickets();
         replica.destroy(&mut self.context);
     }
 

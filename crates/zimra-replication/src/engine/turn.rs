@@ -24,7 +24,7 @@ impl<M: StateMachine> Engine<M> {
         let heartbeat_index = is_heartbeat_due.then(|| self.context.heartbeat_grid.get_index(now));
         if is_heartbeat_due {
             self.context.next_heartbeat_at = self.context.heartbeat_grid.get_next_heartbeat(now);
-            self.context.ticket_version += 1;
+            self.context.review_all_tickets();
             self.check_health();
         }
         while let Some(&(deadline, group)) = self.timers.first()

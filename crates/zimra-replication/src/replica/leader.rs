@@ -310,7 +310,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn advance_commit(&mut self, context: &mut Context<M>) {
         let RoleState::Leader(leader) = &self.role else { return };
-        context.ticket_version += 1;
+        context.ticket_progress.version += 1;
         let membership = self.log.get_membership();
         let index = membership.compute_quorum_index(|voter| {
             if voter == self.member || Defect::AcknowledgeBeforeSecondSync.is_enabled() {

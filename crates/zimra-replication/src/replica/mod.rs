@@ -368,9 +368,9 @@ impl<M: StateMachine> Replica<M> {
     /// Changes the role. A leader must do so before it adopts a later term.
     fn set_role(&mut self, context: &mut Context<M>, role: RoleState) {
         let previous_holder = self.get_lease().holder;
-        let has_tickets =
-            matches!(self.role, RoleState::Leader(_) | RoleState::Transferring { .. });
-        context.ticket_version += u64::from(has_tickets);
+        if matches!(self.role, RoleState::Leader(_) | RoleState::Transferring { .. }) {
+            context.review_all_tickets();
+        }
         match std::mem::replace(&mut self.role, role) {
             RoleState::Leader(leader) => self.release_lease(context, &leader),
             RoleState::Transferring { uninformed, .. } => {
