@@ -19,13 +19,16 @@ const UNUSED_TAG: u8 = 0;
 const FREED_TAG: u8 = 1;
 const FIRST_PART_TAG: u8 = 2;
 
+/// The largest allocation that a thread's cache serves.
+const MAX_CACHED_BYTES: usize = 8192;
+
 static TAGS: [AtomicU8; TAG_COUNT] = [const { AtomicU8::new(UNUSED_TAG) }; TAG_COUNT];
 
 /// Wraps the global allocator of a satellite's process, which then reports its memory by part.
 pub struct TaggingAllocator<A>(pub A);
 
-// SAFETY: each method passes its arguments to the inner allocator, and returns its result. Tagging
-// neither allocates nor panics.
+// SAFETY: each method passes its arguments to the inner allocator, and returns its result, or
+// reallocates as the trait's default does. Tagging neither allocates nor panics.
 #[expect(unsafe_code, reason = "see the comment above")]
 unsafe impl<A: GlobalAlloc> GlobalAlloc for TaggingAllocator<A> {
     #[inline]
@@ -47,6 +50,19 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for TaggingAllocator<A> {
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
+        let (min_bytes, max_bytes) = (layout.size().min(size_bytes), layout.size().max(size_bytes));
+        // Such a block changes its size class. jemalloc's own method would first load its metadata.
+        if max_bytes <= MAX_CACHED_BYTES && max_bytes - min_bytes >= min_bytes / 4 {
+            unsafe {
+                let moved =
+                    self.alloc(Layout::from_size_align_unchecked(size_bytes, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(pointer, min_bytes);
+                    self.dealloc(pointer, layout);
+                }
+                return moved;
+            }
+        }
         set_tags(pointer, layout.size(), || FREED_TAG);
         tag_allocation(unsafe { self.0.realloc(pointer, layout, size_bytes) }, size_bytes)
     }
