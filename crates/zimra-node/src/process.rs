@@ -11,7 +11,7 @@ use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
 use zimra_core::ThreadTimes;
-use zimra_storage::{ARCHIVE_DIRECTORY, Wal, read_scheduler_times};
+use zimra_storage::{ARCHIVE_DIRECTORY, SchedulerClock, Wal};
 
 use crate::memory;
 
@@ -71,9 +71,13 @@ fn measure_directory_bytes(directory: &Path) -> Option<u64> {
 }
 
 /// Returns the times of the calling thread, or `None` on a kernel without `CONFIG_SCHED_INFO`.
-pub(crate) fn read_thread_times(active: Duration, wal: &Wal) -> Option<ThreadTimes> {
+pub(crate) fn read_thread_times(
+    clock: &mut SchedulerClock,
+    active: Duration,
+    wal: &Wal,
+) -> Option<ThreadTimes> {
     let ((running, waiting), (sync_count, sync_time)) =
-        (read_scheduler_times()?, wal.get_sync_totals());
+        (clock.read_times()?, wal.get_sync_totals());
     let mut hasher = DefaultHasher::new();
     (sched_getaffinity(None).ok(), getpriority_process(None).ok()).hash(&mut hasher);
     let run_queue_id = hasher.finish() as u16;

@@ -19,9 +19,7 @@ pub use directory::{SatelliteDirectory, create_directory, create_directory_with_
 pub use error::StorageError;
 pub use media::MediaFiles;
 pub use slots::{load_slots, store_slots};
-pub use wal::{
-    DiskFault, Replay, Submission, Wal, WalConfig, WalEvent, WalLoader, read_scheduler_times,
-};
+pub use wal::{DiskFault, Replay, SchedulerClock, Submission, Wal, WalConfig, WalEvent, WalLoader};
 
 /// The newest version of a satellite's directory. Each version can read the records of all earlier ones.
 pub const FORMAT_VERSION: u32 = zimra_protocol::RELEASE;

@@ -21,6 +21,7 @@ use std::{io, mem};
 use anyhow::{Context, Result};
 use zimra_core::{Pressure, SlowdownMeter};
 use zimra_protocol::{MemoryPart, MonotonicTime, Now};
+use zimra_storage::SchedulerClock;
 use zimra_transport::read_monotonic_clock;
 
 pub(crate) use self::thread_loads::{Owner, ThreadLoads};
@@ -100,6 +101,7 @@ pub(crate) struct Runner {
     satellite: Arc<Satellite>,
     event_loop: EventLoop,
     idle_meter: crate::idle_meter::IdleMeter,
+    scheduler_clock: SchedulerClock,
     components: Components,
     /// The thread on which a light satellite runs. It never passes its components on.
     is_main: bool,
@@ -119,6 +121,7 @@ impl Runner {
             satellite,
             event_loop: EventLoop::new(Pacer::new(poll_interval, request_interval), wait_counts)?,
             idle_meter: Default::default(),
+            scheduler_clock: SchedulerClock::default(),
             components: Components::default(),
             is_main: false,
             arrivals: Vec::new(),
@@ -188,8 +191,13 @@ impl Runner {
     /// Passes a sample of `meter` to the pacer and the cores, if one is due. Returns its pressure.
     fn poll_meter(&mut self, meter: &mut SlowdownMeter) -> Option<Pressure> {
         let now = read_monotonic_clock();
-        let read_times =
-            || read_thread_times(self.event_loop.get_active_time(now), &self.satellite.wal);
+        let read_times = || {
+            read_thread_times(
+                &mut self.scheduler_clock,
+                self.event_loop.get_active_time(now),
+                &self.satellite.wal,
+            )
+        };
         let (slowdown, pressure) = meter.poll_sample(now, read_times)?;
         self.event_loop.pacer.slowdown = slowdown;
         let is_asked = self.components.workers.iter().any(|it| it.core.needs_idle_share());

@@ -18,7 +18,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 pub use replay::Replay;
-pub use sync_meter::read_scheduler_times;
+pub use sync_meter::SchedulerClock;
 use zimra_protocol::{GroupId, Histogram, LogOperation, MemoryPart};
 
 pub use self::loader::WalLoader;

@@ -1,6 +1,7 @@
 //! [`SyncMeter`]: the time that syncs spend on the disk, without their thread's waits for a core.
 
-use std::fs;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ impl SyncMeter {
     pub(super) fn record_sync(&self, duration: Duration) {
         let mut disk_time_us = duration.as_micros() as u64;
         if duration > MAX_FAST_SYNC_DURATION
-            && let Some((_, waiting)) = read_scheduler_times()
+            && let Some((_, waiting)) = SchedulerClock::default().read_times()
         {
             let total_us = waiting.as_micros() as u64;
             let waited_us = total_us.abs_diff(self.waiting_time_us.swap(total_us, Relaxed));
@@ -34,10 +35,22 @@ impl SyncMeter {
     }
 }
 
-/// Returns the calling thread's total times on a core and in a run queue, or `None` on a kernel
-/// without `CONFIG_SCHED_INFO`.
-pub fn read_scheduler_times() -> Option<(Duration, Duration)> {
-    let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut times = text.split(' ').map_while(|field| field.parse().ok()).map(Duration::from_nanos);
-    times.next().zip(times.next())
+/// The scheduler's times of the thread that first reads them. Their file stays open, because opening
+/// it costs several times as much as reading it.
+#[derive(Default)]
+pub struct SchedulerClock(Option<File>);
+
+impl SchedulerClock {
+    /// Returns the total times on a core and in a run queue, or `None` on a kernel without
+    /// `CONFIG_SCHED_INFO`.
+    pub fn read_times(&mut self) -> Option<(Duration, Duration)> {
+        if self.0.is_none() {
+            self.0 = File::open("/proc/thread-self/schedstat").ok();
+        }
+        let mut buffer = [0; 64];
+        let length_bytes = self.0.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let fields = str::from_utf8(&buffer[..length_bytes]).ok()?.split(' ');
+        let mut times = fields.map_while(|field| field.parse().ok()).map(Duration::from_nanos);
+        times.next().zip(times.next())
+    }
 }
