@@ -25,6 +25,10 @@ impl SharedBuffers {
         Self { input: vec![0; MAX_RECORD_BYTES + max_read_bytes].into(), output: Vec::new() }
     }
 
+    pub(super) fn release_memory(&mut self) {
+        self.output = Vec::new();
+    }
+
     pub(super) fn get_max_read_bytes(&self) -> usize {
         self.input.len() - MAX_RECORD_BYTES
     }

@@ -150,6 +150,7 @@ impl Endpoint {
 
     /// Frees the spare capacity of the buffers that turns reuse.
     pub fn release_memory(&mut self) {
+        self.buffers.release_memory();
         self.received.shrink_to_fit();
         self.events.shrink_to_fit();
         self.new_frames.release_memory();
