@@ -35,9 +35,28 @@ No function of Zimra has more than 1.2%. What is common to all parts is that a t
 | Small blocks move without jemalloc's `realloc` | From 2.1% to 1.0% of the profile | A rare copy that was not needed |
 | A thread keeps its scheduler statistics open | From 0.3% to 0.1%; they had 2% of the idle satellites of `full` | One file descriptor a thread |
 | The last three together | 6,503 to 6,843 operations per core-second, or 5.2% | |
+| [A profile-guided build](profile-guided-build.md) | 21% here, and 25% on light satellites | Only `scripts/build-optimized` has it. |
 
 ## What failed
 
 - **Clearing `TCP_QUICKACK` after a slow reply.** Half of `recv`'s time is acknowledgements, and I took them for the end of Linux's delayed mode. They stayed at 2% of the profile. My explanation
   is the kernel's rule that acknowledges every second small segment when it is read. Only reading with `MSG_PEEK` would avoid that, for one more system call; not built.
 - **Much larger thread caches in jemalloc** lowered its share from 4.9% to 3.7%, and left the total unchanged: 7,521 against 7,525.
+- **Running each task while its data is in the cache.** The tasks of commits ran before the turn's feed loads, and a request's task right after its prefetch. That gave 8,999 against 8,976.
+- **Starting a request's next round when the last one commits,** instead of 5 ms after it. Owners of 1,250 operations a second sync up to 230 times a second, and I blamed that delay. Three
+  simultaneous clusters had 0.26 syncs an operation before, 0.25 with a limit of 10 ms, and 0.23 when no round started before the last had committed, for at most 12 ms. Their 2,435, 2,449 and 2,489 operations per
+  core-second are within the noise, and sends were no faster.
+- **Splitting a thread after 60 ms at full load instead of 13.** Such owners split only once in 12 s, so there was nothing to gain: 2,672 against 2,625.
+
+## Stretched polls
+
+A light thread waits for a core about as long as it runs, even if the machine is 40% idle. So the links of a busy satellite reach the slowdown of 2 at which a thread polls less often, although that
+saves little there. These are `busiest_satellite.toml` on a quiet 32-core machine, **one run each**, with the first four changes above and without an error after the warm-up.
+
+| Polls | Operations per core-second | Local send p50; p99, ms | Feed load p50; p99, ms | Confirmation p99, ms |
+|---|--:|---|---|--:|
+| As they are | 8,414 | 46; 382 | 25; 263 | 49 |
+| Never stretched | 8,120 | 45; 275 | 25; 154 | 33 |
+
+So stretching may be a third of the tail, and the target of 80 ms is missed without it too. A saturated machine [needs it](slowdown.md), so it stays. Stretching only while few cores are idle is not built.
+In a run with steal, each of the owner's four workers used 0.8 cores, which leaves no room for a burst.

@@ -47,6 +47,25 @@ fn only_a_later_proposal_confirms_a_ticket() {
 }
 
 #[test]
+fn progress_covers_a_ticket_once_a_response_or_its_request_finds_it_confirmed() {
+    let mut cluster = Cluster::start();
+    let is_covered = |cluster: &Cluster, ticket| {
+        cluster.get_engine(0).get_ticket_progress().covers_ticket(&ticket)
+    };
+    let ticket = create_ticket(&mut cluster);
+    assert!(!is_covered(&cluster, ticket));
+    assert_eq!(confirm_ticket(&mut cluster, ticket, 40), Some(true));
+    assert!(is_covered(&cluster, ticket));
+
+    // No request is sent for a ticket that a commit has confirmed.
+    let ticket = create_ticket(&mut cluster);
+    cluster.write(0, 0);
+    assert!(!is_covered(&cluster, ticket));
+    assert_eq!(confirm_ticket(&mut cluster, ticket, 0), Some(true));
+    assert!(is_covered(&cluster, ticket));
+}
+
+#[test]
 fn either_follower_confirms_a_ticket_while_the_other_is_down() {
     for follower in 1..3 {
         let mut cluster = Cluster::start();
