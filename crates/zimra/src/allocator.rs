@@ -20,5 +20,5 @@ static ALLOCATOR: TaggingAllocator<Jemalloc> = TaggingAllocator(Jemalloc);
 static OPTIONS: &u8 =
     &c"background_thread:true,max_background_threads:1,narenas:1,tcache:false,tcache_max:8192,\
     tcache_nslots_small_min:8,lg_tcache_nslots_mul:-1,slab_sizes:2048-8192:8,\
-    oversize_threshold:0,lg_extent_max_active_fit:32"
+    dirty_decay_ms:1000,oversize_threshold:0,lg_extent_max_active_fit:32"
         .to_bytes_with_nul()[0];
