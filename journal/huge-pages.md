@@ -1,6 +1,6 @@
 # Huge pages for busy satellites only
 
-[allocator-overhead.md](allocator-overhead.md) later reduced the reserve.
+[allocator-overhead.md](allocator-overhead.md) later reduced the reserve, and [memory-of-light-satellites.md](memory-of-light-satellites.md) limited it to busy processes.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 //!
 //! Each arena keeps partly used slabs of every size, and each thread cache keeps free blocks. So a light
 //! satellite has one arena, and only threads that run turns, or free what those allocate, have a cache.
-//! See journal/allocator-overhead.md.
+//! See journal/memory-of-light-satellites.md.
 
 use std::cell::Cell;
 use std::sync::OnceLock;
