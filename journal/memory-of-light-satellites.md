@@ -11,13 +11,13 @@ Each satellite of a build with jemalloc's statistics and heap profile wrote both
 | | Anonymous memory | Allocated | Of that, in threads' caches | Unused slots in slabs | Free pages |
 |---|--:|--:|--:|--:|--:|
 | Before | 24.6 | 16.1 | 1.2 | 5.8 | 2.2 |
-| After the first five changes below | 20.2 | 12.1 | 0.2 | 4.1 | 2.3 |
+| After the first six changes below | 20.2 | 12.1 | 0.2 | 4.1 | 2.3 |
 | Of that, the 174 largest satellites | 13.9 | 9.9 | 0.03 | 2.2 | 1.3 |
 
 So the largest cause is slabs that a few blocks keep in use. Every satellite had four arenas, each with partly used slabs of 36 sizes, because its ten threads took them in turn. Its workers
 also loaded their cells in different arenas at the start, and then ran on one thread. Buffers that reserved 256-640 KB were resident although untouched, wherever they got recycled pages.
 
-Both runs also began with [recovery elections](overload-control.md) that opened connections between most pairs of satellites. That left 0.5 GB of hash tables, and probably many of the sparse slabs.
+Both runs also had 0.5 GB of hash tables. I suspect that the recovery elections at the start, which contact many peers, left those and many of the sparse slabs, but did not test that.
 
 ## Changes
 
@@ -36,7 +36,7 @@ It had 1,210 MB, about 20 KB an account above an empty cluster. Each comparison 
 | Huge pages for the heap only above 0.2 cores | 6% of a model with five times the accounts and fast orbits; none in this one | Alone | None: 171.7 and 172.4 s of CPU time |
 | Free pages return after 1 s instead of 10 | 10-30; 5% with fast orbits at 2 s | Alone, at 2 and 0.5 s | 1.5-2 times the page faults under load, with equal CPU time |
 
-With all of them, [smaller TLS sessions](tls-records.md) and the new features' state, the model has 15.0 KB an account: cell state 8.8, the allocator 3.2, caches 0.9, workers 0.8, and the archive 0.5.
+With all of them (free pages at 2 s), the new features' state, and without the [smaller TLS sessions](tls-records.md), the model has 15.0 KB an account: cell state 8.8, the allocator 3.2, caches 0.9, workers 0.8, and the archive 0.5.
 The fleet had 20.7 KB with the first six rows, and an empty cluster of 2.6 GB instead of 3.8.
 
 ## What failed
