@@ -39,7 +39,7 @@ Only the newest segment of the cache changes, so the worker copies the bodies th
 | Helper threads select and locate a batch of pages while the worker waits | 8% of the worker | The worker would wait for every helper that is preempted, and the core would need threads. |
 | A snapshot of the cell for readers | 18% | Each turn's writes would copy the tables' pages again. |
 | A concurrent index of the cache | 4% | A miss would need a way back to the worker. |
-| Our own TLS record layer, in place | 4% of a satellite, 6% of a generator | Hand-written security code, with key updates and alerts. |
+| Our own TLS record layer, in place | 4% of a satellite, 6% of a generator | Hand-written security code, with key updates and alerts. It was [built later](tls-records.md). |
 | Events always wait | Few more packets | It delays the messages of idle terminals. |
 
 ## What is left

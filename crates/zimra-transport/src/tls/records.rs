@@ -8,6 +8,7 @@
 //! [`MAX_RECORD_COUNT`] records. After an error the caller must close the connection.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::ContentType::{self, Alert, ApplicationData, ChangeCipherSpec, Handshake};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
@@ -21,19 +22,15 @@ pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CONTENT_BYTES + 25
 /// The confidentiality limit of AES-GCM.
 const MAX_RECORD_COUNT: u64 = 1 << 24;
 
-const CHANGE_CIPHER_SPEC: u8 = 20;
-const ALERT: u8 = 21;
-const HANDSHAKE: u8 = 22;
-const APPLICATION_DATA: u8 = 23;
-const KEY_UPDATE: u8 = 24;
-const CLOSE_NOTIFY: u8 = 0;
-const WARNING_LEVEL: u8 = 1;
+/// The contents of two messages: a key update that requests none in return, and the alert `close_notify`.
+const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
+const CLOSE_NOTIFY: [u8; 2] = [1, 0];
 
 /// Removes the first record from `input`, or returns `None` if that is incomplete.
 pub(super) fn take_record<'a>(input: &mut &'a mut [u8]) -> Result<Option<&'a mut [u8]>, Error> {
     let Some(&[content_type, _, _, high, low]) = input.first_chunk() else { return Ok(None) };
     let size_bytes = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
-    if !(CHANGE_CIPHER_SPEC..=APPLICATION_DATA).contains(&content_type) {
+    if !matches!(content_type.into(), ChangeCipherSpec | Alert | Handshake | ApplicationData) {
         return Err(InvalidMessage::InvalidContentType.into());
     }
     if size_bytes > MAX_RECORD_BYTES {
@@ -74,14 +71,15 @@ impl TrafficKey {
         Nonce::assume_unique_for_key(nonce)
     }
 
-    fn append_record(&mut self, content_type: u8, content: &[u8], output: &mut Vec<u8>) {
+    fn append_record(&mut self, content_type: ContentType, content: &[u8], output: &mut Vec<u8>) {
         let length_bytes = content.len() + 1 + TAG_BYTES;
         let [high, low] = (length_bytes as u16).to_be_bytes();
-        let (header, start) = ([APPLICATION_DATA, 3, 3, high, low], output.len() + HEADER_BYTES);
+        let (header, start) =
+            ([ApplicationData.into(), 3, 3, high, low], output.len() + HEADER_BYTES);
         output.reserve(HEADER_BYTES + length_bytes);
         output.extend_from_slice(&header);
         output.extend_from_slice(content);
-        output.push(content_type);
+        output.push(content_type.into());
         let nonce = self.take_nonce();
         let tag =
             self.key.seal_in_place_separate_tag(nonce, Aad::from(header), &mut output[start..]);
@@ -89,7 +87,7 @@ impl TrafficKey {
     }
 
     /// Decrypts `record` in place, and returns its content type and content.
-    fn open_record<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a [u8]), Error> {
+    fn open_record<'a>(&mut self, record: &'a mut [u8]) -> Result<(ContentType, &'a [u8]), Error> {
         // The tag covers the header, so a record of another outer type fails too.
         let (header, ciphertext) = record.split_at_mut(HEADER_BYTES);
         let nonce = self.take_nonce();
@@ -97,7 +95,7 @@ impl TrafficKey {
         let padded = padded.map_err(|_| Error::DecryptError)?;
         let type_index = padded.iter().rposition(|&byte| byte != 0);
         let type_index = type_index.ok_or(InvalidMessage::InvalidContentType)?;
-        Ok((padded[type_index], &padded[..type_index]))
+        Ok((padded[type_index].into(), &padded[..type_index]))
     }
 }
 
@@ -132,10 +130,10 @@ impl RecordLayer {
             return Ok(());
         }
         match self.receive_key.open_record(record)? {
-            (APPLICATION_DATA, content) => plaintext.extend_from_slice(content),
-            (ALERT, [_, CLOSE_NOTIFY]) => self.has_remote_finished = true,
-            (ALERT, &[_, description]) => return Err(Error::AlertReceived(description.into())),
-            (HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, request @ (0 | 1)]) => {
+            (ApplicationData, content) => plaintext.extend_from_slice(content),
+            (Alert, content) if content == CLOSE_NOTIFY => self.has_remote_finished = true,
+            (Alert, &[_, description]) => return Err(Error::AlertReceived(description.into())),
+            (Handshake, &[ref header @ .., request @ (0 | 1)]) if *header == KEY_UPDATE[..4] => {
                 self.receive_key = TrafficKey::new(match &mut *self.schedule {
                     KeySchedule::Client(schedule) => schedule.update_rx_secret()?,
                     KeySchedule::Server(schedule) => schedule.update_rx_secret()?,
@@ -152,18 +150,18 @@ impl RecordLayer {
     /// Appends the records of `plaintext` to `output`.
     pub(super) fn encrypt_bytes(&mut self, plaintext: &[u8], output: &mut Vec<u8>) {
         for content in plaintext.chunks(MAX_CONTENT_BYTES) {
-            self.append_record(APPLICATION_DATA, content, output);
+            self.append_record(ApplicationData, content, output);
         }
     }
 
     /// Appends the announcement that this end sends nothing more to `output`.
     pub(super) fn finish_output(&mut self, output: &mut Vec<u8>) {
-        self.append_record(ALERT, &[WARNING_LEVEL, CLOSE_NOTIFY], output);
+        self.append_record(Alert, &CLOSE_NOTIFY, output);
     }
 
-    fn append_record(&mut self, content_type: u8, content: &[u8], output: &mut Vec<u8>) {
+    fn append_record(&mut self, content_type: ContentType, content: &[u8], output: &mut Vec<u8>) {
         if self.send_key.sequence >= self.update_sequence {
-            self.send_key.append_record(HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, 0], output);
+            self.send_key.append_record(Handshake, &KEY_UPDATE, output);
             let secrets = match &mut *self.schedule {
                 KeySchedule::Client(schedule) => schedule.update_tx_secret(),
                 KeySchedule::Server(schedule) => schedule.update_tx_secret(),
