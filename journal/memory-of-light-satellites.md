@@ -37,6 +37,7 @@ It had 1,210 MB, about 20 KB an account above an empty cluster. Each comparison 
 | Free pages return after 1 s instead of 10 | 10-30; 5% with fast orbits at 2 s | Alone, at 2 and 0.5 s | 1.5-2 times the page faults under load, with equal CPU time |
 
 With all of them (free pages at 2 s), the new features' state, and without the [smaller TLS sessions](tls-records.md), the model has 15.0 KB an account: cell state 8.8, the allocator 3.2, caches 0.9, workers 0.8, and the archive 0.5.
+[Standby copies](standby-copies.md) then added 1.7 KB of logs, and the model had 16.4 KB in two runs of 7019263.
 The fleet had 20.7 KB with the first six rows, and an empty cluster of 2.6 GB instead of 3.8.
 
 ## What failed
