@@ -46,6 +46,13 @@ fn check_fixture(archive: &Path) {
     let recordings: [Recording; 3] = serde_json::from_slice(&recordings).unwrap();
     let newcomer = User::sign_up(&server, "newcomer");
     for Recording { token, responses_by_path } in &recordings {
+        if *token == recordings[2].token {
+            end_block(
+                &newcomer.with_token(&recordings[1].token),
+                &newcomer.with_token(token),
+                responses_by_path,
+            );
+        }
         for (path, expected) in responses_by_path {
             let (user, mut expected) = (newcomer.with_token(token), expected.clone());
             if path.starts_with("/v1/feed") {
@@ -90,6 +97,15 @@ fn check_fixture(archive: &Path) {
         let refresh = newcomer.with_token(&recording.token).get(&format!("/v1/feed?since={since}"));
         assert_eq!(list_texts(&refresh), expected);
     }
+}
+
+/// Checks that the stored block hides the reply of `blocker`, which versions up to 0.5.0 showed, and ends it.
+fn end_block(blocker: &User, member: &User, responses_by_path: &BTreeMap<String, Value>) {
+    let path = responses_by_path.keys().find(|path| path.ends_with("/replies")).unwrap();
+    assert_eq!(member.get(path)["items"], json!([]));
+    let member_id = get_text(&responses_by_path["/v1/accounts/me"], "account_id");
+    blocker.expect_success("DELETE", &format!("/v1/blocks/{member_id}"), "", Value::Null);
+    wait_until("the block has ended", || member.get(path)["items"] != json!([]));
 }
 
 /// Corrects the `unread_count` of a recorded `row`, in which versions up to 0.3.0 counted deleted
