@@ -1,9 +1,58 @@
-//! Checks that a group withholds a record from a reader if, and only if, the reader blocks its sender.
+//! Checks that a block hides records, posts and requests only while it may hold, and records whenever it must.
 
-use zimra_protocol::ConversationKey;
+use zimra_protocol::{ConversationKey, ErrorCode};
 
 use super::{AccountHistory, Relations, Streams};
-use crate::{Call, Content, Relation, StreamKey, ViolationKind, Violations};
+use crate::{AppendKind, Call, Content, Operation, Reply, StreamKey, ViolationKind, Violations};
+
+/// Returns whether a block may hide `conversation` from `list`: the account may be blocking its
+/// initiator, and has neither sent to it nor marked it read before.
+pub(super) fn may_hide_request(
+    history: &AccountHistory,
+    relations: &Relations,
+    conversation: ConversationKey,
+    list: &Operation,
+) -> bool {
+    let (stream, timing) = (StreamKey::Conversation(conversation), history.own_timing);
+    let pair =
+        [history.account, conversation.find_peer(history.account).unwrap_or(stream.get_owner())];
+    let is_acceptance = |it: &Operation| match (it.call, &it.reply) {
+        (Call::Append { stream: target, kind, .. }, Reply::Appended { .. }) => {
+            target == stream && matches!(kind, AppendKind::Plain | AppendKind::Queued(_))
+        }
+        (Call::MarkRead { conversation: target, sequence: 1.. }, Reply::Done) => {
+            target == conversation
+        }
+        _ => false,
+    };
+    !relations.is_block_certain(pair, false, [list.start, list.end], timing)
+        && !history
+            .operations
+            .iter()
+            .any(|it| timing.is_before(it.end, list.start) && is_acceptance(it))
+}
+
+/// The other checks expect nothing of the posts of an account with which the reader has ever had a block.
+pub(super) fn check_hidden_post_lists(
+    history: &AccountHistory,
+    relations: &Relations,
+    violations: &mut Violations,
+) {
+    for read in
+        history.operations.iter().filter(|it| it.reply == Reply::Failed(ErrorCode::NotFound))
+    {
+        let Call::ListPosts { author, .. } = read.call else { continue };
+        let pairs = [[history.account, author], [author, history.account]];
+        let is_open = |pair| {
+            relations.is_block_certain(pair, false, [read.start, read.end], history.global_timing)
+        };
+        if pairs.into_iter().all(is_open) {
+            let description =
+                format_args!("{} is not found without a block", StreamKey::Posts(author));
+            violations.push(ViolationKind::LostWrite, &[read], description);
+        }
+    }
+}
 
 pub(super) fn check_withheld_entries(
     history: &AccountHistory,
@@ -25,10 +74,7 @@ pub(super) fn check_withheld_entries(
                 .get_entry(entry.sequence)
                 .filter(|it| it.acknowledged_at.is_some());
             let holds_throughout = |sender, is_blocked, start| {
-                let blocks = relations.get_timeline(reader, Relation::Block, sender);
-                blocks
-                    .find_certain_end(is_blocked, false, start, timing)
-                    .is_some_and(|end| timing.is_before(read.end, end))
+                relations.is_block_certain([reader, sender], is_blocked, [start, read.end], timing)
             };
             let is_wrong = match stored {
                 _ if !is_group => true,

@@ -6,6 +6,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{AccountKey, ConversationKey, PostKey, Timestamp};
 
+use super::blocks::may_hide_request;
 use super::feed_expectations::FeedExpectations;
 use super::{AccountHistory, Relations, Streams};
 use crate::display::format_post;
@@ -91,7 +92,7 @@ pub(super) fn find_lost_deliveries(
                 Some(row) => row.last_sequence,
                 None if is_first_page
                     && !has_more
-                    && !relations.may_hide_request(history.account, conversation) =>
+                    && !may_hide_request(history, relations, conversation, list) =>
                 {
                     0
                 }

@@ -129,6 +129,7 @@ fn check_operations(
     pages::check_pages(history, streams, relations, &mut findings.violations);
     pages::check_read_back(history, streams, relations, findings);
     monotonic_reads::check_monotonic_reads(history, streams, relations, &mut findings.violations);
+    blocks::check_hidden_post_lists(history, relations, &mut findings.violations);
     blocks::check_withheld_entries(history, streams, relations, &mut findings.violations);
     delivery::check_delivery(history, streams, relations, findings);
     feeds::check_feed(history, streams, relations, findings);

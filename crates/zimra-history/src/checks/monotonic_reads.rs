@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zimra_protocol::api::PeerPositions;
 use zimra_protocol::{ConversationKey, ErrorCode};
 
+use super::blocks::may_hide_request;
 use super::pages::list_absent_ranges;
 use super::{AccountHistory, Relations, Streams};
 use crate::{
@@ -26,8 +27,7 @@ struct Knowledge<'a> {
     /// The delivery position of each conversation's peer, and then its read position.
     peer_positions: FxHashMap<ConversationKey, [(u64, &'a Operation); 2]>,
     deletions: FxHashMap<(StreamKey, u64), &'a Operation>,
-    /// The conversations to which the account has sent a message, so that they are no requests.
-    accepted_conversations: FxHashSet<ConversationKey>,
+    history: &'a AccountHistory,
 }
 
 pub(super) fn check_monotonic_reads(
@@ -43,7 +43,7 @@ pub(super) fn check_monotonic_reads(
         read_positions: FxHashMap::default(),
         peer_positions: FxHashMap::default(),
         deletions: FxHashMap::default(),
-        accepted_conversations: FxHashSet::default(),
+        history,
     };
     let mut by_end: Vec<_> = history.operations.iter().collect();
     by_end.sort_by_key(|operation| operation.end);
@@ -75,7 +75,6 @@ impl<'a> Knowledge<'a> {
                 };
                 if let StreamKey::Conversation(conversation) = stream {
                     self.raise_read_position(conversation, read_sequence, operation);
-                    self.accepted_conversations.extend((read_sequence > 0).then_some(conversation));
                 }
             }
             (_, &Reply::PositionEvent { conversation, positions }) => {
@@ -235,8 +234,7 @@ impl<'a> Knowledge<'a> {
         for (stream, (_, source)) in &self.last_sequences {
             if let StreamKey::Conversation(conversation) = *stream
                 && rows.iter().all(|row| row.conversation != conversation)
-                && (self.accepted_conversations.contains(&conversation)
-                    || !self.relations.may_hide_request(read.account, conversation))
+                && !may_hide_request(self.history, self.relations, conversation, read)
             {
                 let description = format_args!("the conversation list lacks {stream}");
                 report_regression(source, read, description, violations);

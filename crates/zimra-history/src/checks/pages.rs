@@ -30,10 +30,6 @@ pub(super) fn list_absent_ranges(read: &Operation) -> Option<(StreamKey, Vec<Ran
         (Call::ListPosts { author, is_first_page }, Reply::Posts { posts, has_more }) => {
             Some((StreamKey::Posts(author), list_absent_posts(posts, is_first_page, *has_more)))
         }
-        (Call::ListPosts { author, .. }, Reply::Failed(ErrorCode::NotFound)) => {
-            let absent_range = 1..u64::MAX;
-            Some((StreamKey::Posts(author), vec![absent_range]))
-        }
         (Call::GetPost(post), Reply::Failed(ErrorCode::NotFound)) => {
             let absent_range = u64::from(post.sequence)..u64::from(post.sequence) + 1;
             Some((StreamKey::Posts(post.author), vec![absent_range]))

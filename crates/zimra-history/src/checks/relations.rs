@@ -139,16 +139,17 @@ impl Relations {
             .min()
     }
 
-    /// Returns whether a block by `account` may hide `conversation` from its list, if that is a request.
-    pub(super) fn may_hide_request(
+    /// Returns whether the block of `target` by `source` is certainly `is_blocked` from `start` to `end`.
+    pub(super) fn is_block_certain(
         &self,
-        account: AccountKey,
-        conversation: ConversationKey,
+        [source, target]: [AccountKey; 2],
+        is_blocked: bool,
+        [start, end]: [Timestamp; 2],
+        timing: Timing,
     ) -> bool {
-        let initiator = conversation
-            .find_peer(account)
-            .unwrap_or(StreamKey::Conversation(conversation).get_owner());
-        self.get_timeline(account, Relation::Block, initiator).count_changes(true) > 0
+        self.get_timeline(source, Relation::Block, target)
+            .find_certain_end(is_blocked, false, start, timing)
+            .is_some_and(|it| timing.is_before(end, it))
     }
 
     /// Returns whether `account` may read all of `stream`. An account that was added to a group or

@@ -1,9 +1,9 @@
-//! The records that a group withholds from the blocker of their sender.
+//! The records, posts and requests that a block hides.
 
-use zimra_history::ViolationKind::WrongText;
+use zimra_history::ViolationKind::{BackwardRead, LostDelivery, LostWrite, WrongText};
 use zimra_history::{Call, Content, Entry, Relation, Reply, StreamKey};
-use zimra_protocol::ConversationKey;
 use zimra_protocol::api::MessageRange;
+use zimra_protocol::{AccountKey, ConversationKey, ErrorCode};
 
 use crate::builder::*;
 
@@ -23,6 +23,55 @@ fn record_is_withheld_exactly_during_a_block() {
         history.push(ALICE, Call::SetRelation { relation, target: BOB, is_set, key }, Reply::Done);
         let call = Call::ListMessages { conversation, range: MessageRange::Newest };
         history.push(ALICE, call, Reply::Messages { entries: vec![entry], has_more: false });
+        history.assert_violations(expected);
+    }
+}
+
+/// Adds one change of the block of `target` by `source` for each of `values`.
+fn change_block(history: &mut History, [source, target]: [AccountKey; 2], values: &[bool]) {
+    for (&is_set, number) in values.iter().zip(100..) {
+        let (relation, key) = (Relation::Block, create_fingerprint(number));
+        history.push(source, Call::SetRelation { relation, target, is_set, key }, Reply::Done);
+        history.advance_ms(60_000);
+    }
+}
+
+#[test]
+fn post_list_is_missing_only_during_a_block() {
+    for pair in [[ALICE, BOB], [BOB, ALICE]] {
+        for (values, expected) in [(&[true][..], &[][..]), (&[true, false], &[LostWrite])] {
+            let mut history = History::default();
+            change_block(&mut history, pair, values);
+            let call = Call::ListPosts { author: BOB, is_first_page: true };
+            history.push(ALICE, call, Reply::Failed(ErrorCode::NotFound));
+            history.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn list_lacks_only_an_unaccepted_conversation_during_a_block() {
+    for (values, is_accepted, expected) in [
+        (&[true][..], false, &[][..]),
+        (&[true], true, &[LostDelivery, BackwardRead]),
+        (&[true, false], false, &[LostDelivery, BackwardRead]),
+    ] {
+        let mut history = History::default();
+        history.append_text(BOB, MESSAGES, 1, 1);
+        let call = Call::ListMessages { conversation: CONVERSATION, range: MessageRange::Newest };
+        let entries = vec![create_entry(1, 1)];
+        history.push(ALICE, call, Reply::Messages { entries, has_more: false });
+        if is_accepted {
+            history.push(
+                ALICE,
+                Call::MarkRead { conversation: CONVERSATION, sequence: 1 },
+                Reply::Done,
+            );
+        }
+        change_block(&mut history, [ALICE, BOB], values);
+        history.push(ALICE, Call::StartSettledReads, Reply::Done);
+        let reply = Reply::Conversations { rows: Vec::new(), has_more: false };
+        history.push(ALICE, Call::ListConversations { is_first_page: true }, reply);
         history.assert_violations(expected);
     }
 }

@@ -14,6 +14,9 @@ class Blocks:
     def __init__(self, history: History):
         self.registers = build_registers(history)
         self.upgrade_time_s = history.upgrade_time_s
+        self.title_starts = group_values(
+            (it.key, it.start_s) for it in history.list_calls("set_title")
+        )
         posts = history.list_successes("create_post")
         self.author_ids = {it.body["post_id"]: it.account_id for it in posts}
         self.member_ids = group_values(
@@ -41,8 +44,9 @@ class Blocks:
         if call.operation == "set_title" and call.body.get("code") == "blocked":
             member_ids = self.member_ids[call.arguments["conversation_id"]]
             # A repeat has the result of the first attempt.
+            interval = min(self.title_starts[call.key]), call.end_s
             return any(
-                self.may_be((it, call.account_id), 0, call.end_s, value=True) for it in member_ids
+                self.may_be((it, call.account_id), *interval, value=True) for it in member_ids
             )
         if call.operation in ("get_post", "list_replies", "list_posts") and call.status == 404:
             author_id = self.author_ids.get(call.arguments.get("post_id"))
@@ -102,7 +106,8 @@ def remove_block_effects(history: History) -> History:
             is_masked = account["display_name"] == account["handle"]
             if is_masked and blocks.may_separate(call, account["account_id"]):
                 account["display_name"] = ""
-                account.pop("bio", None)
+                if account.get("bio") == "":
+                    account["bio"] = None
         return call
 
     return dataclasses.replace(

@@ -192,8 +192,8 @@ def compute_feed_deadline(history: History, acknowledgement_s: float) -> float:
 def check_reply_lists(history: History) -> Iterator[str]:
     """P3: a complete reply list has, once, each reply that its reader wrote or saw in it.
 
-    At the end it has every reply. Those do not count whose author has had a block with the reader,
-    or was blocked by the post's author.
+    At the end it has every reply. Those do not count whose author may have a block with the reader
+    during the read, or may then be blocked by the post's author.
     """
     replies = group_values(
         (it.arguments.get("reply_to"), it) for it in merge_post_attempts(history)
@@ -204,19 +204,25 @@ def check_reply_lists(history: History) -> Iterator[str]:
         for call in [*pages, *history.list_successes("create_post")]
         for post in call.body.get("items", [call.body])
     )
-    blocks = {(it.account_id, it.arguments["account_id"]) for it in history.list_calls("block")}
+    registers = build_registers(history)
     author_ids = {it.body["post_id"]: it.account_id for it in history.list_successes("create_post")}
     deletion_times = get_deletion_times(history)
     for page in pages:
         counts = Counter(post["post_id"] for post in page.body["items"])
+        author_id = author_ids.get(page.arguments["post_id"], "")
         for reply in replies[page.arguments["post_id"]]:
             post_id = reply.body["post_id"]
             is_required = (
                 (page.is_final or seen.get_value_before((page.account_id, post_id), page.start_s))
                 and page.end_s < deletion_times[post_id]
-                and (page.account_id, reply.account_id) not in blocks
-                and (reply.account_id, page.account_id) not in blocks
-                and (author_ids.get(page.arguments["post_id"]), reply.account_id) not in blocks
+                and not any(
+                    registers["blocked", *pair].list_versions(True, page.start_s, page.end_s)
+                    for pair in (
+                        (page.account_id, reply.account_id),
+                        (reply.account_id, page.account_id),
+                        (author_id, reply.account_id),
+                    )
+                )
             )
             if is_required and not page.body["next_cursor"] and counts[post_id] != 1:
                 yield f"{page} has the reply {post_id} {counts[post_id]} times"

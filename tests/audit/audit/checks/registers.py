@@ -68,7 +68,9 @@ def check_profile_reads(history: History) -> Iterator[str]:
     registers, reads = build_registers(history), []
     for call in history.list_successes("get_profile"):
         target_id = call.body["account_id"]
-        for name in call.body.keys() & {"following", "blocked", "bio"}:
+        for name in "following", "blocked", "bio":
+            if name == "bio" and call.body[name] is None:
+                continue  # `remove_block_effects` has found that a block may hide it.
             key = name, target_id if name == "bio" else call.account_id, target_id
             value = call.body[name] or False
             if versions := registers[key].list_versions(value, call.start_s, call.end_s):
