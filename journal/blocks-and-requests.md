@@ -29,3 +29,13 @@ I planned 404. But an account could then block its target first, and the target 
 
 Only an account's own cell knows its suspension and its setting, so a new conversation or addition now costs one more round trip to the members' cells. I did not measure that. It skips an unreachable cell,
 because a group must not wait for one.
+
+## Pushes
+
+A blocked member's message in a shared group caused a push. The test for it was in the state machine, but a notice names a sender only to that sender's cell, and only that of its last record.
+
+| Option | Verdict |
+|---|---|
+| Each notice names all senders | Bytes for every send, also without blocks. |
+| Recount the row at each notice, without blocked senders | It would also correct `unread_count`. But every list of an account with a block would call its groups' cells, and fail while one is unreachable. |
+| **The push asks the group's cell for the new records' senders** | Chosen. Only an account with a block and a subscription pays, once a push. A withheld record still counts as unread. |

@@ -85,7 +85,8 @@ use invites::{FindInvite, InviteAcceptance, InviteChange};
 use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use positions::PositionsUpdate;
-use recounts::BuildRecount;
+pub(crate) use recounts::are_senders_blocked;
+use recounts::{BuildRecount, ListSenders};
 use views::{ReportedView, commit_view};
 
 #[derive(Default)]
@@ -124,6 +125,7 @@ define_cell_calls! {
         BuildRecount -> Recount = Box::pin(recounts::build_recount(service, call)).await,
         Recount -> () = service.propose_command(cell, call.clone()).await,
         MergeNames -> () = service.propose_command(cell, call.clone()).await,
+        ListSenders -> (Vec<AccountKey>, u64) = Box::pin(recounts::list_senders(service, call)).await,
         AreAllBlocked -> bool = messages::are_all_blocked(service, call),
         StoreAnnotation -> Box<StoredAnnotation> =
             Box::pin(repeat_while_outdated(async || store_annotation(service, call).await))

@@ -5,18 +5,25 @@
 //! committed before it. Nothing of this is replicated: a crash loses the pushes that wait.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, future, stream};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zimra_protocol::api::{PushContent, PushSubscription, UnreadConversation};
 use zimra_protocol::limits::{MAX_PUSH_CONVERSATIONS, MAX_PUSH_SUBSCRIPTIONS, PUSH_INTERVAL};
-use zimra_protocol::{AccountKey, CellId, Error, PUSH_TIMEOUT, Priority, PushResult, SessionKey};
+use zimra_protocol::{
+    AccountKey, CellId, ConversationKey, Error, PUSH_TIMEOUT, Priority, PushResult, SessionKey,
+};
+use zimra_social::CellState;
 use zimra_social::engagement::count_new_notifications;
-use zimra_social::messaging::should_notify;
+use zimra_social::messaging::{ChangeKind, should_notify};
 use zimra_social::push::{Effect, ExpireSubscription};
 
+use crate::messaging::are_senders_blocked;
 use crate::{CallOptions, Service};
 
 /// The time in which an event stream can take a message, which then needs no push.
@@ -104,7 +111,7 @@ async fn attempt_push(service: &Service, account: AccountKey, pending: &mut Pend
     };
     let options = CallOptions { priority: Priority::Bulk, ..CallOptions::default() };
     let call = BuildPush { index, position: pending.position };
-    let reply = match build_push(service, cell, &call) {
+    let reply = match build_push(service, cell, &call).await {
         Err(_) => service.call_cell_with(cell, call, options).await,
         push => push,
     };
@@ -144,30 +151,78 @@ async fn attempt_push(service: &Service, account: AccountKey, pending: &mut Pend
     is_complete
 }
 
+/// A row that may be part of a push.
+struct UnreadRow {
+    activity_position: u64,
+    conversation: ConversationKey,
+    item: UnreadConversation,
+    /// The new records of a group, if the owner blocks any account. A notice does not name their senders.
+    unchecked_sequences: Option<Range<u64>>,
+}
+
+/// Lists the rows that have gained an unread message after `position` and may interrupt `owner`.
+fn list_unread_rows(
+    service: &Service,
+    state: &CellState,
+    owner: AccountKey,
+    position: u64,
+) -> Vec<UnreadRow> {
+    let (inboxes, now) = (&state.messaging.inboxes, service.host.get_time().wall);
+    // If the changes of a busy account have left its log, all unread messages count as new.
+    let changes = inboxes.list_changes(owner, position).into_iter().flatten();
+    let mut first_sequences = FxHashMap::default();
+    for change in changes.filter(|it| it.kind == ChangeKind::Message) {
+        first_sequences.entry(change.conversation).or_insert(change.sequence);
+    }
+    let has_blocks = state.publishing.blocks.list_blocked(owner.index).next().is_some();
+    let build_row = |conversation: ConversationKey| {
+        let (row, peer) = (inboxes.get_row(owner, conversation)?, conversation.find_peer(owner));
+        let (read_state, last_sequence) =
+            (state.messaging.get_read_state(owner, row), row.progress.last_sequence);
+        let first_sequence = first_sequences.get(&conversation).copied().unwrap_or(0);
+        let first_sequence = first_sequence.max(read_state.read_sequence + 1);
+        let unread_count = read_state.count_unread(last_sequence);
+        let conversation_id = service.shared.cipher.encrypt_conversation(conversation);
+        let is_listed = unread_count > read_state.count_unread(first_sequence - 1)
+            && !peer.is_some_and(|it| state.publishing.is_blocking(owner.index, it))
+            && should_notify(state, owner, conversation, now);
+        is_listed.then(|| UnreadRow {
+            activity_position: row.activity_position,
+            conversation,
+            item: UnreadConversation { conversation_id, last_sequence, unread_count },
+            unchecked_sequences: (has_blocks && peer.is_none())
+                .then_some(first_sequence..last_sequence + 1),
+        })
+    };
+    inboxes.list_active_conversations(owner, position).filter_map(build_row).collect()
+}
+
 /// Runs on the holder of `cell`.
-pub(super) fn build_push(service: &Service, cell: CellId, call: &BuildPush) -> Result<Push, Error> {
-    let (state, owner) = (service.host.read_cell(cell)?, AccountKey { cell, index: call.index });
-    let inboxes = &state.messaging.inboxes;
-    let active = inboxes.list_active_conversations(owner, call.position);
-    let now = service.host.get_time().wall;
-    let active = active.filter(|&key| should_notify(&state, owner, key, now));
-    let mut rows = Vec::from_iter(active.filter_map(|key| {
-        let row = inboxes.get_row(owner, key)?;
-        let last_sequence = row.progress.last_sequence;
-        let unread_count = state.messaging.get_read_state(owner, row).count_unread(last_sequence);
-        let conversation_id = service.shared.cipher.encrypt_conversation(key);
-        let item = UnreadConversation { conversation_id, last_sequence, unread_count };
-        (unread_count > 0).then_some((row.activity_position, item))
-    }));
+pub(super) async fn build_push(
+    service: &Service,
+    cell: CellId,
+    call: &BuildPush,
+) -> Result<Push, Error> {
+    let owner = AccountKey { cell, index: call.index };
+    let mut rows = list_unread_rows(service, &*service.host.read_cell(cell)?, owner, call.position);
+    rows.sort_unstable_by_key(|it| Reverse(it.activity_position));
+    let filter_row = async |UnreadRow { conversation, item, unchecked_sequences, .. }| {
+        let is_blocked = match unchecked_sequences {
+            Some(sequences) => are_senders_blocked(service, owner, conversation, sequences).await?,
+            None => false,
+        };
+        Ok::<_, Error>((!is_blocked).then_some(item))
+    };
+    let items = stream::iter(rows).map(filter_row).buffered(MAX_PUSH_CONVERSATIONS);
+    let items = items.try_filter_map(future::ok).take(MAX_PUSH_CONVERSATIONS);
+    let conversations: Vec<_> = items.try_collect().await?;
+    let state = service.host.read_cell(cell)?;
     let notification_count = count_new_notifications(&state, owner, call.position);
-    if rows.is_empty() && notification_count == 0
+    if conversations.is_empty() && notification_count == 0
         || state.accounts.get_visible(owner.index).is_none()
     {
         return Ok(Push::default());
     }
-    rows.sort_unstable_by_key(|it| it.0);
-    let conversations =
-        rows.into_iter().rev().take(MAX_PUSH_CONVERSATIONS).map(|it| it.1).collect();
     let recipients = state.push.list_subscriptions(owner.index).to_vec();
     Ok(Push { recipients, content: PushContent { conversations, notification_count } })
 }

@@ -19,7 +19,7 @@ use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 
 define_cell_calls! {
     Push(service, cell, call) {
-        BuildPush -> Push = delivery::build_push(service, cell, call),
+        BuildPush -> Push = delivery::build_push(service, cell, call).await,
         ExpireSubscription -> () = service.propose_in_background(cell, call.clone()).await,
     }
 }

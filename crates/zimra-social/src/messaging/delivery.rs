@@ -489,9 +489,7 @@ pub(crate) fn apply_notice(
             if has_joined {
                 handle_member_joined(state, index, update.conversation);
             }
-            if let Some(snapshot) = snapshot
-                && update.sender.is_none_or(|it| !state.publishing.is_blocking(index, it))
-            {
+            if let Some(snapshot) = snapshot {
                 snapshot.report_unread_message(state, effects);
             }
         }

@@ -12,7 +12,7 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
 use super::row::{Row, RowKey};
 use super::unread::RowId;
-use super::{ChangeKind, SetReadSharing, create_not_found_error};
+use super::{ChangeKind, SetReadSharing, create_not_found_error, find_summary};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Rules, Table};
@@ -166,7 +166,8 @@ pub(super) fn set_contact_policy(
 }
 
 /// Makes `since` deliver the rows that `other` has started with the account `index`. The start or end
-/// of a block between the two changes their state, and the name of a peer.
+/// of a block between the two changes their state, and the name of a peer. In the blocker's list, it
+/// also changes each group's last message from `other`.
 pub(crate) fn handle_block_changed(
     state: &mut CellState,
     index: u32,
@@ -177,11 +178,20 @@ pub(crate) fn handle_block_changed(
     if state.clock.get_rules() < Rules::V0_6 {
         return;
     }
-    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
+    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &state.messaging.inboxes);
+    let may_show_other = |row: &&Row| {
+        find_summary(state, owner, row)
+            .is_none_or(|it| it.shown_records.iter().any(|(_, record)| record.sender == other))
+    };
+    let groups = inboxes.list_conversations(owner).filter(|it| it.find_peer(owner).is_none());
+    let groups = groups.filter(|_| is_own_block).filter_map(|it| inboxes.get_row(owner, it));
+    let mut keys = BTreeSet::from_iter(groups.filter(may_show_other).map(|row| row.key));
     let [first, last] =
         [0, u32::MAX].map(|number| (index, RowKey::Group { creator: other, number }));
     let requests = inboxes.unused_rows.range(first..=last).map(|(&(_, key), ())| key);
-    for key in Vec::from_iter(requests.chain([RowKey::Direct { peer: other }])) {
+    keys.extend(requests.chain([RowKey::Direct { peer: other }]));
+    let inboxes = &mut state.messaging.inboxes;
+    for key in keys {
         // Only the blocker's requests change their state.
         let has_new_state = is_own_block && inboxes.unused_rows.contains_key(&(index, key));
         let kind = if has_new_state { ChangeKind::Settings } else { ChangeKind::RowChanged };

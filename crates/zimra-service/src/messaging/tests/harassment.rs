@@ -235,7 +235,8 @@ fn no_text_of_a_blocked_member_reaches_its_blocker() {
     let since = get_cursor(blocker);
     blocker.set_blocked(blocked, false);
     assert_eq!(blocker.list_history(conversation_id)[1].content, MessageContent::Text(text()));
-    let row = blocker.list_conversations(since, 20).items.remove(0);
+    let [group, row] = blocker.list_conversations(since, 20).items.try_into().unwrap();
+    assert!(has_text(format!("{:?}", group.last_message)));
     assert!(matches!(row.kind, ConversationKind::Direct { peer } if peer.display_name == "abuse"));
 }
 
@@ -321,4 +322,22 @@ fn admin_deletes_a_members_message_and_each_repeat_keeps_its_result() {
         [&history[0].content, &history[1].content],
         [&MessageContent::Deleted, &MessageContent::Text("text".into())]
     );
+}
+
+#[test]
+fn since_delivers_a_group_whose_last_message_a_block_changes() {
+    let cluster = create_cluster();
+    let [blocker, blocked, other] = create_users(&cluster);
+    let [id, _] = [blocked, other].map(|sender| {
+        let id = other.create_conversation(&[blocker, blocked], Some("Group")).unwrap();
+        sender.send_text(id, "text").unwrap();
+        id
+    });
+    for is_blocked in [true, false] {
+        let since = get_cursor(blocker);
+        blocker.set_blocked(blocked, is_blocked);
+        let rows = blocker.list_conversations(since, 20).items.into_iter();
+        let rows = rows.map(|it| (it.conversation_id, it.last_message.unwrap().is_withheld()));
+        assert_eq!(Vec::from_iter(rows), [(id, is_blocked)]);
+    }
 }

@@ -5,7 +5,7 @@ use zimra_protocol::limits::{MAX_PUSH_SUBSCRIPTIONS, PUSH_INTERVAL};
 
 use super::repeats::set_suspended;
 use super::*;
-use crate::testing::user::{PASSWORD, build_sign_in};
+use crate::testing::user::{LIMA, PASSWORD, build_sign_in};
 
 const ORIGIN: &str = "https://push.example.org/";
 /// Long enough for a notice and the wait for streams.
@@ -222,4 +222,57 @@ fn subscriptions_are_bounded_and_a_repeat_changes_nothing() {
             Some(ErrorCode::InvalidRequest)
         );
     }
+}
+
+#[test]
+fn blocked_member_causes_no_push_and_prevents_none() {
+    for creator_index in 0..3 {
+        let cluster = create_push_cluster();
+        let users = [("amara", LAGOS), ("bashir", DHAKA), ("carmen", LIMA)]
+            .map(|(handle, home)| TestUser::sign_up(&cluster, handle, home));
+        let ([reader, blocked, other], mut members) = (users, users.to_vec());
+        let id = members.remove(creator_index).create_conversation(&members, Some("1")).unwrap();
+        reader.send_text(id, "answer").unwrap();
+        other.send_text(id, "earlier").unwrap();
+        reader.set_blocked(blocked, true);
+        cluster.advance_time(PUSH_TIME);
+        subscribe_at(reader, "phone");
+        blocked.send_text(id, "abuse").unwrap();
+        assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), [""; 0]);
+        for sender in [blocked, other, blocked] {
+            sender.send_text(id, "text").unwrap();
+        }
+        assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL).len(), 1);
+    }
+}
+
+#[test]
+fn block_cancels_a_waiting_push() {
+    let cluster = create_push_cluster();
+    let (reader, sender, id) = create_far_pair(&cluster);
+    subscribe_at(reader, "phone");
+    reader.send_text(id, "answer").unwrap();
+    sender.send_text(id, "abuse").unwrap();
+    assert_eq!(collect_pushes(&cluster, PUSH_TIME), ["phone [1]"]);
+    sender.send_text(id, "abuse").unwrap();
+    reader.set_blocked(sender, true);
+    assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), [""; 0]);
+}
+
+#[test]
+fn muted_message_does_not_push_another_conversations_edit() {
+    let cluster = create_push_cluster();
+    let (reader, sender, conversation_id) = create_far_pair(&cluster);
+    let muted_id = sender.create_conversation(&[reader], Some("Group")).unwrap();
+    sender.send_text(conversation_id, "earlier").unwrap();
+    cluster.advance_time(PUSH_TIME);
+    subscribe_at(reader, "phone");
+    let muted_until = Some(cluster.get_time().wall + 10 * PUSH_INTERVAL);
+    let mute =
+        ConversationRequest::UpdateRow { conversation_id: muted_id, is_hidden: None, muted_until };
+    reader.execute(mute).unwrap();
+    sender.send_text(muted_id, "text").unwrap();
+    let edit = ConversationRequest::EditMessage { conversation_id, sequence: 1, text: "a".into() };
+    sender.execute(edit).unwrap();
+    assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), [""; 0]);
 }
