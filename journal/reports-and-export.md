@@ -9,7 +9,11 @@
 | **The reporter's cell** | Chosen. It is an ordinary write with a local limit. A listing makes one call to each cell; I did not measure that with thousands of cells. |
 
 A report is a record of a stream that belongs to the cell, so it moves to the archive and no account's erasure visits it. A handoff carries only the number and expiry of each open one.
-The satellite copies the text, because a reporter's copy proves nothing. It does not copy files, whose bytes must not enter a log; keeping them needs a second lifetime for a file, which is not built.
+The satellite copies the text, because a reporter's copy proves nothing.
+
+**Files** were at first only named, so their owner could destroy the evidence. A copy would need a second upload path between cells, and a copy for each report of a popular post. Instead the owner's cell
+stores a hold for each report, and every deletion passes one function, which hides a held file and postpones its tombstone. The hold follows the report's commit and precedes its acknowledgement:
+in the other order, requests beyond the limit on reports would hold files for 90 days.
 
 **An export** is a sequence of ordinary reads with a cursor. A job that writes one file would need storage, an expiry and a resumption after each handoff. An operator's export runs the same
 function in the account's cell, so it opens no session, and works during a suspension.

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::AccountSelector;
-use crate::api::{ExportCursor, ExportPage};
+use crate::api::{ExportCursor, ExportPage, FileBytes, Media};
 use crate::{
     AccountId, CellId, ConversationId, MediaId, ParseIdError, PostId, RecoveryCode, Timestamp,
 };
@@ -20,6 +20,8 @@ pub enum ModerationRequest {
     Perform { act: Act<Target<AccountSelector>>, key: [u8; 16] },
     /// Like `Perform` of an [`ActKind::Export`], for the `Export` page at `cursor`.
     ContinueExport { act: Act<Target<AccountSelector>>, key: [u8; 16], cursor: ExportCursor },
+    /// Like `Perform` of an [`ActKind::Export`] of a file, for the `FilePart` at `offset`.
+    ExportFile { act: Act<Target<AccountSelector>>, key: [u8; 16], offset: u32 },
     /// Returns all `Cells`.
     ListCells,
     /// Returns the next `Acts` of the log of `cell`. An empty page ends it.
@@ -38,6 +40,7 @@ pub enum ModerationResponse {
     Acts(Vec<LoggedAct>),
     Reports(Vec<OpenReport>),
     Export(Box<ExportPage>),
+    FilePart(Media, FileBytes),
 }
 
 /// What an operator does. A cell stores it with keys in place of the ids of `target`.
@@ -70,7 +73,7 @@ pub enum ActKind {
     Reinstate,
     /// Returns a `RecoveryCode` for an account.
     IssueRecoveryCode,
-    /// Returns the first `Export` page of an account.
+    /// Returns the first `Export` page of an account, or the first `FilePart` of a file.
     Export,
     /// Deletes an account, post, message or file, as its owner could.
     Delete,
@@ -107,7 +110,7 @@ pub struct LoggedAct {
 }
 
 /// Names a report by its reporter's cell, so only operators see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReportId {
     /// The cell that stores the report.
     pub cell: CellId,
@@ -159,9 +162,9 @@ pub struct Report<Account = AccountId, T = Target, File = MediaId> {
     /// The reporter's explanation, which may be empty.
     pub comment: String,
     /// Copies of a post's text, of a message's text and latest edit, or of an account's handle, display
-    /// name and bio.
+    /// name and bio, and then of the attachments' descriptions.
     pub texts: Vec<String>,
-    /// The attachments or the avatar. Their bytes are not copied.
+    /// The attachments or the avatar. They are not erased while the report is open.
     pub files: Vec<File>,
 }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{FileDescriptor, MediaPurpose};
-use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, MediaName, Timestamp, codec};
+use zimra_protocol::moderation::ReportId;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MediaKey, MediaName, Timestamp, codec};
 
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
@@ -70,6 +71,32 @@ pub struct MediaState {
 
 checkpoint_fields!(MediaState { uploads, expiries, quota_period, charged_bytes, avatars });
 
+/// The files that open reports name. Their deletion hides them from users, and their erasure waits.
+#[derive(Default)]
+pub struct Holds {
+    /// The expiry of each report's hold.
+    expiries: Table<(MediaName, ReportId), Timestamp>,
+    deleted_files: Table<MediaName, ()>,
+}
+
+checkpoint_fields!(Holds { expiries, deleted_files });
+
+impl Holds {
+    /// Returns whether the file `name` is deleted, and remains only as the evidence of a report.
+    pub fn is_evidence_only(&self, name: MediaName) -> bool {
+        self.deleted_files.contains_key(&name)
+    }
+
+    fn is_held(&self, name: MediaName) -> bool {
+        let first = (name, ReportId { cell: CellId(0), sequence: 0 });
+        self.expiries.range(first..).next().is_some_and(|(key, _)| key.0 == name)
+    }
+
+    fn list_expired(&self, now: Timestamp) -> impl Iterator<Item = (MediaName, ReportId)> {
+        self.expiries.iter().filter(move |&(_, &expiry)| expiry <= now).map(|(key, _)| *key)
+    }
+}
+
 /// Starts an upload, unless that exceeds the quota of its sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateUpload {
@@ -119,6 +146,17 @@ pub struct SetAvatar {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExpireMedia(pub Timestamp);
 
+/// Starts or ends the holds of reports on files of the cell's accounts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetHold {
+    /// The files.
+    pub names: Vec<MediaName>,
+    /// The reports.
+    pub reports: Vec<ReportId>,
+    /// The end of the hold on the cell's clock. `None` ends it now.
+    pub expiry: Option<Timestamp>,
+}
+
 define_requests! {
     Media: Command -> Outcome {
         CreateUpload -> AppendOutcome,
@@ -126,6 +164,7 @@ define_requests! {
         DeleteMedia -> (),
         SetAvatar -> (),
         ExpireMedia -> (),
+        SetHold -> (),
     }
 }
 
@@ -149,8 +188,7 @@ impl MediaState {
         self.avatars.get(&index).copied()
     }
 
-    /// Returns whether an [`ExpireMedia`] with `now` would change anything.
-    pub fn has_expired_entries(&self, now: Timestamp) -> bool {
+    fn has_expired_entries(&self, now: Timestamp) -> bool {
         self.find_due_expiry(now).is_some()
             || self.list_expired_uploads(now).next().is_some()
             || (!self.charged_bytes.is_empty() && self.quota_period < compute_quota_period(now))
@@ -172,6 +210,11 @@ impl MediaState {
 }
 
 impl CellState {
+    /// Returns whether an [`ExpireMedia`] with `now` would change anything.
+    pub fn has_expired_media(&self, now: Timestamp) -> bool {
+        self.media.has_expired_entries(now) || self.media_holds.list_expired(now).next().is_some()
+    }
+
     /// Returns the stream of the file `name`.
     pub fn get_media_stream(&self, name: MediaName) -> StreamKey {
         StreamKey::Media(AccountKey { cell: self.cell, index: name.owner }, name.purpose)
@@ -201,6 +244,15 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
         Command::ExpireMedia(ExpireMedia(now)) => {
             expire_media(state, now);
             Ok(Outcome::ExpireMedia(()))
+        }
+        Command::SetHold(SetHold { names, reports, expiry }) => {
+            for key in names.iter().flat_map(|&name| reports.iter().map(move |&it| (name, it))) {
+                match expiry {
+                    Some(it) => _ = state.media_holds.expiries.insert(key, it),
+                    None => release_hold(state, key),
+                }
+            }
+            Ok(Outcome::SetHold(()))
         }
     }
 }
@@ -266,10 +318,21 @@ fn delete_file(state: &mut CellState, name: MediaName) {
     if state.media.find_avatar(name.owner).is_some_and(|avatar| avatar.get_name() == name) {
         state.media.avatars.remove(&name.owner);
     }
+    if state.media_holds.is_held(name) {
+        state.media_holds.deleted_files.insert(name, ());
+        return;
+    }
     // No holder could erase a record that a forced recovery has lost.
     let (stream, sequence) = (state.get_media_stream(name), name.sequence.into());
     if state.streams.has_record(stream, sequence) {
         state.streams.delete_record(stream, sequence);
+    }
+}
+
+fn release_hold(state: &mut CellState, key @ (name, _): (MediaName, ReportId)) {
+    state.media_holds.expiries.remove(&key);
+    if state.media_holds.deleted_files.remove(&name).is_some() {
+        delete_file(state, name);
     }
 }
 
@@ -278,7 +341,9 @@ fn set_avatar(state: &mut CellState, command: &SetAvatar) -> Result<(), Error> {
     if state.accounts.is_repeated_write(index, write)? {
         return Ok(());
     }
-    if is_deleted || avatar.is_some_and(|avatar| state.is_media_deleted(avatar.get_name())) {
+    let is_missing =
+        |name| state.is_media_deleted(name) || state.media_holds.is_evidence_only(name);
+    if is_deleted || avatar.is_some_and(|avatar| is_missing(avatar.get_name())) {
         return Err(create_not_found_error().with_field("media_id"));
     }
     if let Some(previous) = state.media.find_avatar(index).filter(|&it| Some(it) != avatar) {
@@ -293,6 +358,9 @@ fn set_avatar(state: &mut CellState, command: &SetAvatar) -> Result<(), Error> {
 
 fn expire_media(state: &mut CellState, now: Timestamp) {
     state.media.advance_quota_period(now);
+    for key in Vec::from_iter(state.media_holds.list_expired(now).take(STEP_RECORD_COUNT)) {
+        release_hold(state, key);
+    }
     let mut names = Vec::from_iter(state.media.list_expired_uploads(now).take(STEP_RECORD_COUNT));
     while names.len() < STEP_RECORD_COUNT
         && let Some((key @ (_, owner, purpose), (first, last))) = state.media.find_due_expiry(now)

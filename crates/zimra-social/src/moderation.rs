@@ -139,11 +139,15 @@ fn file_report(
     let record = Record { sender: report.reporter, idempotency_key: None, created_at: now, body };
     let sequence = state.streams.push_record(StreamKey::Reports(state.cell), &record);
     state.reports.open.insert(sequence, time + REPORT_RETENTION);
+    if !report.files.is_empty() {
+        state.reported_files.insert(sequence, report.files);
+    }
     Ok(())
 }
 
 fn erase_report(state: &mut CellState, sequence: u64) {
     if state.reports.open.remove(&sequence).is_some() {
+        state.reported_files.remove(&sequence);
         state.streams.delete_record(StreamKey::Reports(state.cell), sequence);
     }
 }

@@ -69,6 +69,10 @@ pub struct CellState {
     pub recovery_codes: accounts::RecoveryCodes,
     /// The open reports of the cell's accounts.
     pub reports: crate::moderation::Reports,
+    /// The files of the cell's accounts that open reports name.
+    pub media_holds: crate::media::Holds,
+    /// By sequence number, the files of each open report that has any.
+    pub reported_files: Table<u64, Vec<zimra_protocol::MediaKey>>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -131,6 +135,8 @@ checkpoint_fields!(CellState {
     messaging.row_settings,
     reports,
     messaging.invites,
+    media_holds,
+    reported_files,
 });
 
 impl CellState {
@@ -159,6 +165,8 @@ impl CellState {
             engagement: Engagement::default(),
             recovery_codes: Table::default(),
             reports: Default::default(),
+            media_holds: Default::default(),
+            reported_files: Table::default(),
         }
     }
 

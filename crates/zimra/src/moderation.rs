@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use serde_json::{Value, json};
 use zimra_admin::{CellListing, Moderator};
@@ -50,6 +51,17 @@ pub(crate) enum Command {
     ExportAccount {
         #[command(flatten)]
         account: AccountArguments,
+        #[command(flatten)]
+        act: ActArguments,
+    },
+    /// Save a file, also a deleted one that an open report names, and print its content type
+    ExportFile {
+        /// The file
+        #[arg(long, value_name = "ID", allow_hyphen_values = true)]
+        media_id: MediaId,
+        /// The path to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
         #[command(flatten)]
         act: ActArguments,
     },
@@ -198,6 +210,9 @@ impl Command {
             Self::ExportAccount { account, act } => {
                 print_export(&act, account.into_target()).await?
             }
+            Self::ExportFile { media_id, output, act } => {
+                save_file(&act, media_id, &output).await?
+            }
             Self::DeleteAccount { account, yes, act } => {
                 ensure!(
                     yes,
@@ -232,6 +247,27 @@ async fn print_export(arguments: &ActArguments, target: Target<AccountSelector>)
         writeln!(std::io::stdout(), "{}", zimra_terminal::encode_export_page(*page)?)?;
     }
     Ok(())
+}
+
+async fn save_file(arguments: &ActArguments, media_id: MediaId, path: &Path) -> Result<()> {
+    let admin = arguments.cluster.create_admin_client()?;
+    let (moderator, mut content) = (Moderator::new(&admin).await, Vec::new());
+    let (act, key) = (arguments.build_act(ActKind::Export, Target::File(media_id)), rand::random());
+    loop {
+        let offset = content.len() as u32;
+        let request = ModerationRequest::ExportFile { act: act.clone(), key, offset };
+        let ModerationResponse::FilePart(file, bytes) = moderator.send_request(request).await?
+        else {
+            bail!("expected the part of the file at offset {offset}")
+        };
+        content.extend_from_slice(&bytes.0);
+        if content.len() >= file.byte_count as usize {
+            std::fs::write(path, content)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+            println!("{}", file.media_type.as_str());
+            return Ok(());
+        }
+    }
 }
 
 fn extract_reports(response: ModerationResponse) -> Option<Vec<(u64, OpenReport)>> {

@@ -7,7 +7,9 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use super::{AccountSummary, Attachment, Conversation, Media, Message, SessionInfo, Settings};
+use super::{
+    AccountSummary, Attachment, Conversation, LikeChange, Media, Message, SessionInfo, Settings,
+};
 use crate::{ConversationId, Cursor, ParseIdError, PostId, Timestamp, codec};
 
 /// Where a page of an export starts. It has only values that the account may know, and grants nothing.
@@ -17,6 +19,8 @@ pub enum ExportCursor {
     Following(Option<Cursor>),
     /// At a page of the blocked accounts.
     Blocks(Option<Cursor>),
+    /// At a page of the likes.
+    Likes(Option<Cursor>),
     /// At the newest post up to this number.
     Posts(u32),
     /// After this record of a conversation.
@@ -47,6 +51,8 @@ pub struct ExportPage {
     pub following: Vec<AccountSummary>,
     /// Accounts that it blocks.
     pub blocks: Vec<AccountSummary>,
+    /// The changes of its likes, newest first.
+    pub likes: Vec<LikeChange>,
     /// Its posts, newest first.
     pub posts: Vec<ExportedPost>,
     /// The first page of each conversation has it.
@@ -76,6 +82,7 @@ pub struct ExportedPost {
     pub post_id: PostId,
     pub text: String,
     pub reply_to: Option<PostId>,
+    pub repost_of: Option<PostId>,
     pub created_at: Timestamp,
     pub attachments: Vec<Attachment>,
 }

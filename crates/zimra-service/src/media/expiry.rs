@@ -17,7 +17,7 @@ pub(crate) struct ExpiringCells(RefCell<BTreeSet<CellId>>);
 /// Starts the erasure of whatever has expired in the held cell of `state`.
 pub(crate) fn start_expiry(service: &Service, state: &CellState) {
     let cell = state.cell;
-    if state.media.has_expired_entries(service.get_cell_time(state))
+    if state.has_expired_media(service.get_cell_time(state))
         && service.expiring_cells.0.borrow_mut().insert(cell)
     {
         service.spawn_task(async move |service| {
@@ -34,7 +34,7 @@ async fn expire_media(service: &Service, cell: CellId) -> Result<(), Error> {
         check_erasure_backlog(service, cell)?;
         let now = {
             let state = service.host.read_cell(cell)?;
-            Some(service.get_cell_time(&state)).filter(|&now| state.media.has_expired_entries(now))
+            Some(service.get_cell_time(&state)).filter(|&now| state.has_expired_media(now))
         };
         let Some(now) = now else { return Ok(()) };
         service.propose_in_background(cell, ExpireMedia(now)).await?;

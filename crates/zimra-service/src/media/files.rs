@@ -1,5 +1,7 @@
 //! Reads and deletes complete files, and sets avatars.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{MediaPurpose, Response};
 use zimra_protocol::limits::MAX_MEDIA_PART_BYTES;
@@ -27,15 +29,26 @@ pub(super) fn locate_file(
         MediaPurpose::Message => state.accounts.require_account(key.owner.index).ok(),
         MediaPurpose::Post | MediaPurpose::Avatar => state.accounts.get_visible(key.owner.index),
     };
-    owner.ok_or_else(create_not_found_error)?;
+    let is_deleted = state.media_holds.is_evidence_only(key.get_name());
+    owner.filter(|_| !is_deleted).ok_or_else(create_not_found_error)?;
     FileLocation::from_state(service, &state, key.get_name())
 }
 
 /// Returns whether the file is deleted or has expired. It runs on the holder of its cell.
 pub(super) async fn is_deleted(service: &Service, key: MediaKey) -> Result<bool, Error> {
+    if service.host.read_cell(key.owner.cell)?.media_holds.is_evidence_only(key.get_name()) {
+        return Ok(true);
+    }
     let stream = StreamKey::Media(key.owner, key.purpose);
     let record = service.read_record(stream, key.sequence.into()).await?;
     Ok(record.is_none_or(|record| record.get_payload().is_none()))
+}
+
+/// Returns the range of up to `limit_bytes` from `offset` that the file `key` has.
+pub(super) fn select_range(key: MediaKey, offset: u32, limit_bytes: u32) -> Range<usize> {
+    let [start, end] =
+        [offset, offset.saturating_add(limit_bytes)].map(|it| it.min(key.byte_count) as usize);
+    start..end
 }
 
 pub(super) async fn read_media(
@@ -51,10 +64,8 @@ pub(super) async fn read_media(
             format!("limit_bytes must be 1 to {MAX_MEDIA_PART_BYTES}, but is {limit_bytes}");
         return Err(create_field_error("limit_bytes", detail));
     }
-    let [start, end] =
-        [offset, offset.saturating_add(limit_bytes)].map(|it| it.min(key.byte_count) as usize);
     let location = service.call_cell(key.owner.cell, LocateFile(key)).await?;
-    let bytes = location.read_range(service, start..end).await?;
+    let bytes = location.read_range(service, select_range(key, offset, limit_bytes)).await?;
     Ok(Response::MediaPart(cipher.encrypt_media(key), bytes))
 }
 

@@ -4,6 +4,7 @@
 //! pass through that cell's holder, to and from the [archive's](crate::archive) satellites.
 
 mod attachments;
+mod evidence;
 mod expiry;
 mod files;
 #[cfg(test)]
@@ -17,6 +18,8 @@ use zimra_social::media::DeleteMedia;
 pub(crate) use attachments::{
     check_text_with_attachments, decrypt_attachments, delete_attachments,
 };
+use evidence::{HoldFiles, LocateEvidence};
+pub(crate) use evidence::{read_evidence, set_files_held};
 pub(crate) use expiry::{ExpiringCells, start_expiry};
 use files::{AvatarChange, LocateFile, MediaDeletion, locate_file, read_media};
 use uploads::{UploadCompletion, UploadCreation, get_upload, write_part};
@@ -31,6 +34,8 @@ define_cell_calls! {
     Media(service, cell, call) {
         LocateFile -> FileLocation = locate_file(service, call),
         DeleteMedia -> () = service.propose_command(cell, call.clone()).await,
+        HoldFiles -> () = evidence::hold_files(service, cell, call).await,
+        LocateEvidence -> FileLocation = evidence::locate_evidence(service, cell, call),
     }
 }
 

@@ -58,7 +58,15 @@ pub(crate) async fn export_page(
             page.blocks.iter_mut().for_each(|it| it.display_name.clone_from(&it.handle));
             Some(
                 list.next_cursor
-                    .map_or(ExportCursor::Posts(u32::MAX), |it| ExportCursor::Blocks(Some(it))),
+                    .map_or(ExportCursor::Likes(None), |it| ExportCursor::Blocks(Some(it))),
+            )
+        }
+        Some(ExportCursor::Likes(cursor)) => {
+            let list = publishing::list_likes(service, account, build_query(cursor)).await?;
+            page.likes = list.items;
+            Some(
+                list.next_cursor
+                    .map_or(ExportCursor::Posts(u32::MAX), |it| ExportCursor::Likes(Some(it))),
             )
         }
         Some(ExportCursor::Posts(last)) => {
@@ -117,6 +125,7 @@ async fn read_posts(
                 post_id: cipher.encrypt_post(PostKey { author, sequence: *sequence as u32 }),
                 text: content.text.into(),
                 reply_to: content.reply_to.map(|it| cipher.encrypt_post(it)),
+                repost_of: content.get_original().map(|it| cipher.encrypt_post(it)),
                 created_at: record.created_at,
                 attachments: content
                     .list_attachments()

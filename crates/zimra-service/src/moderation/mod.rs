@@ -46,7 +46,7 @@ define_cell_calls! {
         LogAct -> () = service.propose_command(cell, call.clone()).await,
         ReadActs -> Vec<LoggedAct> = read_acts(service, cell, call.0).await,
         ReadReports -> Vec<OpenReport> = reports::read_reports(service, cell, call.0).await,
-        ResolveReport -> () = service.propose_command(cell, call.clone()).await,
+        ResolveReport -> () = reports::resolve_report(service, cell, call).await,
         ReadPostEvidence -> Option<reports::Evidence> = reports::read_post(service, call.0).await,
         ReadAccount -> Option<Box<ExportedAccount>> = export::read_account(service, cell, call.0),
         ExportAccount -> Box<ExportPage> = export::export_account(service, cell, call).await,
@@ -61,9 +61,12 @@ pub(crate) async fn handle_request(
     request: ModerationRequest,
 ) -> Result<ModerationResponse, Error> {
     match request {
-        ModerationRequest::Perform { act, key } => perform_act(service, act, key, None).await,
+        ModerationRequest::Perform { act, key } => perform_act(service, act, key, None, 0).await,
         ModerationRequest::ContinueExport { act, key, cursor } => {
-            perform_act(service, Act { kind: ActKind::Export, ..act }, key, Some(cursor)).await
+            perform_act(service, Act { kind: ActKind::Export, ..act }, key, Some(cursor), 0).await
+        }
+        ModerationRequest::ExportFile { act, key, offset } => {
+            perform_act(service, Act { kind: ActKind::Export, ..act }, key, None, offset).await
         }
         ModerationRequest::ListReports { cell, after } => {
             service.call_cell(cell, ReadReports(after)).await.map(ModerationResponse::Reports)
@@ -82,6 +85,7 @@ async fn perform_act(
     act: Act<Target<AccountSelector>>,
     key: [u8; 16],
     export_cursor: Option<ExportCursor>,
+    file_offset: u32,
 ) -> Result<ModerationResponse, Error> {
     check_size("operator", &act.operator, MAX_NOTE_BYTES)?;
     check_size("reason", &act.reason, MAX_NOTE_BYTES)?;
@@ -101,6 +105,13 @@ async fn perform_act(
         (ActKind::Export, Target::Account(account)) => {
             let page = service.call_cell(cell, ExportAccount(account.index, export_cursor)).await;
             return page.map(ModerationResponse::Export);
+        }
+        (ActKind::Export, Target::File(file)) => {
+            let bytes = crate::media::read_evidence(service, file, file_offset).await?;
+            return Ok(ModerationResponse::FilePart(
+                service.shared.cipher.encrypt_media(file),
+                bytes,
+            ));
         }
         (ActKind::Delete, Target::Account(account)) => {
             service.call_cell(cell, CloseAccount(account.index)).await?

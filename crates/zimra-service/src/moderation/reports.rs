@@ -1,21 +1,23 @@
 //! Making reports, and listing them for operators.
 //!
 //! The satellite copies the evidence, so a reporter cannot forge it, and its author cannot delete it. The
-//! copy ignores blocks, or else an account could prevent reports by blocking its target.
+//! copy ignores blocks, or else an account could prevent reports by blocking its target. Files stay where
+//! they are, under a hold in their owner's cell.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{MessageContent, MessageRange, Response};
+use zimra_protocol::api::{Attachment, MessageContent, MessageRange, Response};
 use zimra_protocol::limits::MAX_COMMENT_BYTES;
 use zimra_protocol::moderation::{OpenReport, Report, ReportId, ReportReason, Target};
 use zimra_protocol::{
     AccountKey, CellId, ConversationKey, Error, ErrorCode, MediaKey, PostKey, codec,
 };
-use zimra_social::moderation::{FileReport, StoredReport, TargetKey};
+use zimra_social::moderation::{FileReport, ResolveReport, StoredReport, TargetKey};
 use zimra_social::publishing::PostContent;
 use zimra_social::streams::StreamKey;
 
 use super::export::ReadAccount;
 use super::targets::{decrypt_target, encrypt_target};
+use crate::media::set_files_held;
 use crate::validation::{check_size, create_field_error};
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 use crate::{Service, messaging};
@@ -76,6 +78,7 @@ impl<'a> WriteOperation<'a> for ReportWrite<'a> {
                 ));
             }
         };
+        let files = evidence.as_ref().map(|it| it.files.clone()).unwrap_or_default();
         let report = evidence.map(|Evidence { account, texts, files }| Report {
             reporter,
             account,
@@ -88,8 +91,42 @@ impl<'a> WriteOperation<'a> for ReportWrite<'a> {
         let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);
         service.advance_clock(reporter.cell);
         let command = FileReport { index: reporter.index, report, write, now };
-        service.propose_write(&id, command).await.map(|_| Response::Done)
+        service.propose_write(&id, command).await?;
+        if !files.is_empty() {
+            hold_files(service, reporter.cell, &files)
+                .await
+                .map_err(Error::into_unknown_outcome)?;
+        }
+        Ok(Response::Done)
     }
+}
+
+/// Starts the holds of the open reports of `cell` that name `files`. That follows the report's commit, so
+/// that a refused report, or the repeat of a resolved one, holds nothing.
+async fn hold_files(service: &Service, cell: CellId, files: &[MediaKey]) -> Result<(), Error> {
+    let sequences = {
+        let state = service.host.read_cell(cell)?;
+        let reports = state.reported_files.iter().filter(|(_, it)| *it == files);
+        Vec::from_iter(reports.map(|(&sequence, _)| sequence))
+    };
+    let reports = Vec::from_iter(sequences.into_iter().map(|sequence| ReportId { cell, sequence }));
+    set_files_held(service, reports, files, true).await
+}
+
+/// Ends the report's hold first, because its erasure removes the names of the files.
+pub(super) async fn resolve_report(
+    service: &Service,
+    cell: CellId,
+    &ResolveReport(sequence): &ResolveReport,
+) -> Result<(), Error> {
+    let files = service.host.read_cell(cell)?.reported_files.get(&sequence).cloned();
+    let reports = vec![ReportId { cell, sequence }];
+    set_files_held(service, reports, &files.unwrap_or_default(), false).await?;
+    service.propose_command(cell, ResolveReport(sequence)).await
+}
+
+fn list_descriptions<File>(attachments: &[Attachment<File>]) -> impl Iterator<Item = String> {
+    attachments.iter().filter_map(|it| it.description.clone())
 }
 
 async fn read_profile(service: &Service, account: AccountKey) -> Result<Option<Evidence>, Error> {
@@ -106,7 +143,10 @@ pub(super) async fn read_post(service: &Service, post: PostKey) -> Result<Option
     let record = service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
     Ok(record.as_ref().and_then(PostContent::from_record).map(|content| Evidence {
         account: post.author,
-        texts: vec![content.text.into()],
+        texts: [content.text.into()]
+            .into_iter()
+            .chain(list_descriptions(&content.list_attachments()))
+            .collect(),
         files: content.list_attachments().iter().map(|it| it.file).collect(),
     }))
 }
@@ -141,7 +181,11 @@ async fn read_message(
             .iter()
             .filter_map(|it| cipher.decrypt_media(it.file.media_id))
             .collect(),
-        texts: [text].into_iter().chain(details.edit.map(|it| it.text)).collect(),
+        texts: [text]
+            .into_iter()
+            .chain(details.edit.map(|it| it.text))
+            .chain(list_descriptions(&details.attachments))
+            .collect(),
     }))
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use zimra_protocol::ErrorCode;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, ExportPage, MessageContent, MessageRange, PostRequest,
-    Request, Response,
+    AccountRequest, Attachment, ConversationRequest, ExportPage, MediaPurpose, MediaRequest,
+    MessageContent, MessageRange, PostRequest, Request, Response,
 };
 use zimra_protocol::limits::{EXPORT_PAGE_ITEMS, MAX_DAILY_REPORTS, REPORT_RETENTION};
 use zimra_protocol::moderation::{
@@ -15,6 +15,7 @@ use zimra_protocol::moderation::{
 use zimra_social::AdvanceClock;
 use zimra_social::streams::StreamKey;
 
+use crate::media::tests::{generate_content, list_file_holders};
 use crate::testing::TestCluster;
 use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser};
 
@@ -49,6 +50,19 @@ fn list_reports(user: TestUser) -> Vec<OpenReport> {
         ModerationResponse::Reports(reports) => reports,
         response => panic!("expected reports, got {response:?}"),
     }
+}
+
+/// Moves the lease before each page.
+fn export_pages(user: TestUser) -> Vec<ExportPage> {
+    let mut pages = Vec::<ExportPage>::new();
+    while let Some(cursor) = pages.last().map_or(Some(None), |it| it.next_cursor.map(Some)) {
+        user.cluster.move_lease(user.key.cell);
+        let Ok(Response::Export(page)) = user.execute(AccountRequest::Export { cursor }) else {
+            panic!("expected a page at {cursor:?}")
+        };
+        pages.push(*page);
+    }
+    pages
 }
 
 #[test]
@@ -132,18 +146,76 @@ fn export_has_each_own_post_and_message_once_and_no_text_of_others() {
     })
     .unwrap();
 
-    let mut pages = Vec::<ExportPage>::new();
-    while let Some(cursor) = pages.last().map_or(Some(None), |it| it.next_cursor.map(Some)) {
-        cluster.move_lease(user.key.cell);
-        let Ok(Response::Export(page)) = user.execute(AccountRequest::Export { cursor }) else {
-            panic!("expected a page at {cursor:?}")
-        };
-        pages.push(*page);
-    }
+    let pages = export_pages(user);
     assert!(pages.iter().flat_map(|it| &it.posts).map(|it| &it.text).eq(texts.iter().rev()));
     let contents = pages.iter().flat_map(|it| &it.messages).map(|it| it.content.clone());
     assert!(contents.eq(texts.into_iter().map(MessageContent::Text)));
     assert_eq!(pages.iter().filter(|it| it.conversation.is_some()).count(), 2);
     assert_eq!(pages[1].following[0].account_id, other.id);
     assert!(!format!("{pages:?}").contains("foreign"));
+}
+
+#[test]
+fn reported_file_outlives_its_deletion_until_its_last_report_ends() {
+    for (is_account_deleted, is_resolved) in [(false, true), (true, true), (false, false)] {
+        let cluster = TestCluster::new();
+        let [user, author] = create_users(&cluster);
+        let content = generate_content(1, 3000);
+        let media_id = author.upload_file(MediaPurpose::Post, &content);
+        let attachments =
+            vec![Attachment { description: Some("abuse".into()), ..Attachment::new(media_id) }];
+        let creation = PostRequest::CreatePost { text: "post".into(), reply_to: None, attachments };
+        let Ok(Response::Post(post, _)) = author.execute(creation) else {
+            panic!("expected a post")
+        };
+        let post_id = post.decode().unwrap().post_id;
+        let requests = [(); 2].map(|()| build_report(user, Target::Post(post_id)));
+        requests.iter().for_each(|it| drop(cluster.execute_request(it).unwrap()));
+        if is_account_deleted {
+            author.delete_account(PASSWORD).unwrap();
+        } else {
+            author.execute(MediaRequest::DeleteMedia { media_id }).unwrap();
+            author.execute(PostRequest::DeletePost { post_id }).unwrap();
+        }
+        let export_file = || {
+            cluster.move_lease(author.key.cell);
+            cluster.advance_time(Duration::from_secs(3000));
+            assert_eq!(user.read_file(media_id), Err(ErrorCode::NotFound));
+            let (kind, target) = (ActKind::Export, Target::File(media_id));
+            let act = Act { kind, target, operator: "ngozi".into(), reason: String::new() };
+            let request = ModerationRequest::ExportFile { act, key: [0; 16], offset: 1000 };
+            match cluster.block_on(cluster.get_access_service().moderate(request)) {
+                Ok(ModerationResponse::FilePart(_, bytes)) => Ok(bytes.0),
+                result => Err(result.unwrap_err().code),
+            }
+        };
+        let reports = list_reports(user);
+        assert_eq!(reports[0].report.as_ref().unwrap().texts, ["post", "abuse"]);
+        perform_act(&cluster, ActKind::Resolve, Target::Report(reports[0].id));
+        assert_eq!(export_file(), Ok(content.slice(1000..)));
+        if is_resolved {
+            perform_act(&cluster, ActKind::Resolve, Target::Report(reports[1].id));
+        } else {
+            let (holder, cell) = (cluster.get_holder(author.key.cell), author.key.cell);
+            let expiry = cluster.get_state(cell).clock.get_time() + REPORT_RETENTION;
+            cluster.block_on(holder.propose_command(cell, AdvanceClock(expiry))).unwrap();
+        }
+        assert_eq!(export_file(), Err(ErrorCode::NotFound));
+        assert_eq!(list_file_holders(&cluster), []);
+    }
+}
+
+#[test]
+fn export_has_likes_and_the_original_of_a_repost() {
+    let cluster = TestCluster::new();
+    let [user, other] = create_users(&cluster);
+    let creation =
+        PostRequest::CreatePost { text: "post".into(), reply_to: None, attachments: Vec::new() };
+    let Ok(Response::Post(post, _)) = other.execute(creation) else { panic!("expected a post") };
+    let post_id = post.decode().unwrap().post_id;
+    user.execute(PostRequest::SetLiked { post_id, is_liked: true }).unwrap();
+    user.execute(PostRequest::Repost { post_id, text: String::new() }).unwrap();
+    let pages = export_pages(user);
+    assert!(pages.iter().flat_map(|it| &it.likes).map(|it| it.post_id).eq([post_id]));
+    assert!(pages.iter().flat_map(|it| &it.posts).map(|it| it.repost_of).eq([Some(post_id)]));
 }

@@ -82,7 +82,7 @@ async fn look_up_like(
     Ok((contribution.map(|it| it.is_added), checked_sequence))
 }
 
-pub(super) async fn list_likes(
+pub(crate) async fn list_likes(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,

@@ -48,6 +48,7 @@ pub(crate) use fetch::commit_heads;
 use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, SharedFetch};
 use followers::ListCellFollowers;
 use likes::LikeUpdate;
+pub(crate) use likes::list_likes;
 use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
@@ -181,7 +182,7 @@ pub(crate) async fn handle_request(
             execute_write::<LikeUpdate>(service, request, (post_id, is_liked)).await
         }
         PostRequest::ListLikes { page } => {
-            likes::list_likes(service, admit_reader()?, page).await.map(Response::Likes)
+            list_likes(service, admit_reader()?, page).await.map(Response::Likes)
         }
         PostRequest::ListNotifications { page } => {
             let page = Box::pin(notifications::list_notifications(service, admit_reader()?, page));

@@ -51,7 +51,7 @@ async fn unlike_post(
 
 /// A like or its removal. It supersedes the earlier changes of its post.
 #[derive(Serialize, ToSchema)]
-struct LikeChange {
+pub(super) struct LikeChange {
     post_id: model::PostId,
     liked: bool,
     created_at: Time,

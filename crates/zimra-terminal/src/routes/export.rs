@@ -8,6 +8,7 @@ use utoipa_axum::routes;
 use zimra_client::api::{self, AccountRequest};
 use zimra_client::{Client, ErrorCode};
 
+use super::engagement::LikeChange;
 use super::settings::Settings;
 use crate::caller::Caller;
 use crate::extract::Query;
@@ -54,6 +55,9 @@ struct ExportedPost {
     text: String,
     #[schema(required)]
     reply_to: Option<PostId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    repost_of: Option<PostId>,
     created_at: Time,
     attachments: Vec<Attachment>,
 }
@@ -64,6 +68,7 @@ impl From<api::ExportedPost> for ExportedPost {
             post_id: PostId(post.post_id),
             text: post.text,
             reply_to: post.reply_to.map(PostId),
+            repost_of: post.repost_of.map(PostId),
             created_at: Time(post.created_at),
             attachments: convert_items(post.attachments),
         }
@@ -79,6 +84,7 @@ struct ExportPage {
     account: Option<ExportedAccount>,
     following: Vec<Account>,
     blocks: Vec<Account>,
+    likes: Vec<LikeChange>,
     posts: Vec<ExportedPost>,
     /// Hidden ones too, each without its `last_message`.
     conversations: Vec<Conversation>,
@@ -95,6 +101,7 @@ impl From<api::ExportPage> for ExportPage {
             account: page.account.map(ExportedAccount::from),
             following: convert_items(page.following),
             blocks: convert_items(page.blocks),
+            likes: convert_items(page.likes),
             posts: convert_items(page.posts),
             conversations: Vec::from_iter(page.conversation.map(Conversation::from)),
             messages: convert_items(page.messages),

@@ -71,6 +71,11 @@ fn operator_acts_on_reports_and_every_act_is_logged() {
     environment.expect_success("suspend bob");
     let export = json!(read_lines(&environment, "export-account bob")).to_string();
     assert!(["\"bob\"", "\"second\"", "\"post\""].iter().all(|it| export.contains(it)), "{export}");
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().join("file");
+    let command = format!("export-file --media-id {media_id} --output {}", output.display());
+    assert_eq!(environment.read_output(&command).trim(), "image/png");
+    assert_eq!(std::fs::read_to_string(output).unwrap(), "\"content\"");
     for command in [
         "suspend bob --undo".into(),
         format!("reports resolve {} --delete", get_text(&reports[1], "report_id")),
@@ -88,7 +93,16 @@ fn operator_acts_on_reports_and_every_act_is_logged() {
     assert_eq!(sender.send_request("GET", "/v1/sessions", "", Value::Null).0, 401);
     assert_eq!(read_lines(&environment, "reports list"), reports[..1]);
     let log = read_lines(&environment, "operator-log");
-    let expected =
-        ["suspend", "export", "reinstate", "delete", "resolve", "delete", "delete", "delete"];
+    let expected = [
+        "suspend",
+        "export",
+        "export",
+        "reinstate",
+        "delete",
+        "resolve",
+        "delete",
+        "delete",
+        "delete",
+    ];
     assert_eq!(Vec::from_iter(log.iter().map(|it| &it["act"])), expected);
 }
