@@ -165,7 +165,12 @@ impl Simulation<'_> {
             })
             .collect();
         let page = load_page(self.users[reader], SyncPosition::Newest, 200).unwrap();
-        let posts = decode_posts(&page.items);
+        let (mut posts, mut next_cursor) = (decode_posts(&page.items), page.next_cursor);
+        while let Some(cursor) = next_cursor {
+            let page = load_page(self.users[reader], SyncPosition::Before(cursor), 200).unwrap();
+            posts.extend(decode_posts(&page.items));
+            next_cursor = page.next_cursor;
+        }
         let (retained, evicted) = posts.split_at(expected.len().min(posts.len()));
         let actual = retained.iter().map(|it| (it.text.clone(), it.author.display_name.clone()));
         assert_eq!(Vec::from_iter(actual), expected, "feed of user {reader}");
@@ -174,7 +179,11 @@ impl Simulation<'_> {
                 && post_index >= account.arrival_indexes[author]
                 && self.accounts[author].posts[post_index].1.is_some()
         });
-        assert!(evicted.is_empty() || arrivals.count() <= MAX_FEED_ENTRIES / 2);
+        let arrival_count = arrivals.count();
+        assert!(evicted.is_empty() || arrival_count <= MAX_FEED_ENTRIES / 2);
+        let is_half_hidden = expected.len() <= MAX_FEED_ENTRIES / 2;
+        let counted_entries = if is_half_hidden { expected.len() } else { arrival_count };
+        assert!(counted_entries + evicted.len() <= MAX_FEED_ENTRIES);
         self.check_evicted_posts(reader, evicted);
         self.check_refreshes(reader, retained);
     }
