@@ -1,7 +1,7 @@
 //! [`PostCache`]: one worker's encoded posts.
 //!
 //! Safety argument: only the counts of a [`PostVersion`] change, and a lookup names the revision
-//! that the reader's cell has committed. So nothing else can be stale, and no entry is ever invalidated.
+//! that the reader's cell has committed. So nothing else can be stale, and no change invalidates an entry.
 //!
 //! Bodies are appended to a log of segments, and the oldest segment is evicted when the cache is
 //! full or the segment expires. A hit in a segment near eviction appends the body again.
@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
@@ -63,6 +63,8 @@ pub(super) struct PostCache {
     /// The limit of `budget` when the newest segment was opened.
     max_segment_count: usize,
     tick: u32,
+    /// The posts that were cached in this tick although their archived counts were unreadable.
+    incomplete_posts: FxHashSet<PostKey>,
 }
 
 impl PostCache {
@@ -82,6 +84,7 @@ impl PostCache {
             max_segment_count: budget.compute_limit(),
             budget,
             tick: 0,
+            incomplete_posts: FxHashSet::default(),
         }
     }
 
@@ -160,7 +163,13 @@ impl PostCache {
         Some(version)
     }
 
-    /// Adds a cached post to `bodies`, unless it was exported to `destination` in the current tick.
+    /// Keeps a cached `post` only until the next tick, because no notice will bring its counts.
+    pub(super) fn mark_incomplete(&mut self, post: PostKey) {
+        self.incomplete_posts.insert(post);
+    }
+
+    /// Adds a cached post to `bodies`, unless it is incomplete or was exported to `destination` in
+    /// the current tick.
     pub(super) fn export_post(
         &mut self,
         version: PostVersion,
@@ -168,7 +177,8 @@ impl PostCache {
         bodies: &mut Bodies,
     ) {
         let export = (destination, self.tick as u16);
-        if let Some(location) = self.find_location(version)
+        if !self.incomplete_posts.contains(&version.post)
+            && let Some(location) = self.find_location(version)
             && location.last_export.replace(export) != Some(export)
         {
             let location = *location;
@@ -176,9 +186,18 @@ impl PostCache {
         }
     }
 
-    /// Makes every body one tick older.
+    /// Makes every body one tick older, and evicts the incomplete posts that still have no counts.
     pub(super) fn advance_clock(&mut self) {
         self.tick += 1;
+        for post in mem::take(&mut self.incomplete_posts) {
+            if let Some(location) = self.find_any_revision(post).copied()
+                && PostCounts::from_body(self.get_body(&location)).is_none()
+                && let Ok(entry) =
+                    self.get_shard(post).find_entry(hash_key(post), |it| it.post == post)
+            {
+                entry.remove();
+            }
+        }
     }
 
     /// Evicts the oldest segment if it has expired, and returns whether it had.

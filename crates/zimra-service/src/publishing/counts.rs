@@ -9,7 +9,9 @@ use futures::future::{Either, select, try_join};
 use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CellId, Error, PostKey};
-use zimra_social::engagement::{CompleteCounts, StoredCounts, build_counts_record};
+use zimra_social::CellState;
+use zimra_social::engagement::{CompleteCounts, StoredCounts, build_counts_record, find_counts};
+use zimra_social::publishing::BACKFILL_POST_COUNT;
 use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
 
 use super::warming;
@@ -36,15 +38,27 @@ pub(super) async fn search_counts(
 }
 
 /// Returns the counts of a local post, of which the cell had only `partial` ones in this turn.
+/// Returns `None` if the search fails or times out.
 pub(super) async fn read_archived_counts(
     service: &Service,
     post: PostKey,
     partial: StoredCounts,
-) -> Option<PostCounts> {
+) -> Option<StoredCounts> {
     match select(pin!(search_counts(service, post)), service.sleep_for(SEARCH_TIMEOUT)).await {
-        Either::Left((Ok(search), _)) => partial.add_changes(search.archived).to_counts(),
+        Either::Left((Ok(search), _)) => Some(partial.add_changes(search.archived)),
         _ => None,
     }
+}
+
+/// Lists the counts that `state` has of the posts of `author` that a follow delivers, by post number.
+pub(super) fn list_backfill_counts(
+    state: &CellState,
+    author: AccountKey,
+) -> Vec<(u32, PostCounts)> {
+    let sequences = (1..=state.publishing.get_head(author.index).sequence).rev();
+    Vec::from_iter(sequences.take(BACKFILL_POST_COUNT as usize).filter_map(|sequence| {
+        Some((sequence, find_counts(state, PostKey { author, sequence })?.to_counts()?))
+    }))
 }
 
 /// Updates the cached posts of `author`, here and on the successors of `cells`.

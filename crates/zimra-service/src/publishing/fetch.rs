@@ -36,6 +36,8 @@ pub struct FetchedPost {
     pub(super) body: Option<Encoded<Post>>,
     /// The author's head. It lists a deletion that `body` reflects.
     pub(super) head: AuthorHead,
+    /// Whether `body` may lack counts, because their search in the archive has failed.
+    is_incomplete: bool,
 }
 
 /// Reads the post of the called cell that a new reply answers.
@@ -91,7 +93,7 @@ pub(super) async fn read_local_posts(
             let head = state.publishing.get_head(post.author.index);
             let version = PostVersion { post, revision: head.revision };
             if head.is_hidden() {
-                posts.push(FetchedPost { version, body: None, head });
+                posts.push(FetchedPost { version, body: None, head, is_incomplete: false });
                 continue;
             }
             let index = posts.len();
@@ -100,7 +102,7 @@ pub(super) async fn read_local_posts(
                 None => {
                     let search =
                         read_archived_counts(service, post, get_partial_counts(&state, post));
-                    searches.push(search.map(move |counts| Some((index, counts?))));
+                    searches.push(search.map(move |stored| (index, stored)));
                 }
             }
             let body = service.publishing.cache.borrow_mut().get_post(version);
@@ -110,7 +112,7 @@ pub(super) async fn read_local_posts(
                 let author = service.get_local_summary(&state, post.author.index);
                 misses.push((post, posts.len(), author));
             }
-            posts.push(FetchedPost { version, body, head });
+            posts.push(FetchedPost { version, body, head, is_incomplete: false });
         }
     }
     misses.sort_unstable_by_key(|&(post, ..)| post);
@@ -127,7 +129,11 @@ pub(super) async fn read_local_posts(
             .map(|content| encode_post(service, (post, None), author, content, record.created_at));
         tombstones.extend(posts[index].body.is_none().then_some((index, post.author)));
     }
-    for (index, counts) in counts.into_iter().chain(archived_counts.into_iter().flatten()) {
+    for (index, stored) in archived_counts {
+        posts[index].is_incomplete = stored.is_none();
+        counts.extend(stored.and_then(|it| it.to_counts()).map(|it| (index, it)));
+    }
+    for (index, counts) in counts {
         let body = &mut posts[index].body;
         *body = body.take().map(|it| counts.update_body(it.as_bytes()).unwrap_or(it));
     }
@@ -169,6 +175,9 @@ pub(super) fn cache_fetched_posts(service: &Service, posts: &[FetchedPost]) {
     let bodies =
         posts.iter().filter_map(|post| Some((post.version, post.body.as_ref()?.as_bytes())));
     cache_posts(service, bodies);
+    for post in posts.iter().filter(|post| post.is_incomplete) {
+        service.publishing.cache.borrow_mut().mark_incomplete(post.version.post);
+    }
 }
 
 /// Returns the current state of `keys` in order, with one call to each author's cell.

@@ -61,7 +61,7 @@ use posts::{PostCreation, PostDeletion, Repost, StorePost};
 pub(crate) use posts::{TakeDownPost, take_down_post};
 use readers::ActiveReaders;
 use recent_posts::Confirmations;
-use relations::{BlockChange, FollowChange, PrepareFollow, ReadHead};
+use relations::{BlockChange, FollowChange, PrepareFollow, PreparedFollow, ReadHead};
 pub(crate) use relations::{list_blocks, list_following};
 use replies::{ReadReplyLinks, ReplyLinks};
 use reply_removal::ReadPostTime;
@@ -209,8 +209,7 @@ define_cell_calls! {
         CommitNotice -> () = notices::commit_notice(service, cell, call).await,
         CommitHeads -> () = fetch::commit_local_heads(service, call).await,
         StorePost -> Response = posts::store_post(service, call).await,
-        PrepareFollow -> (AuthorHead, Option<Box<CommitNotice>>) =
-            relations::prepare_follow(service, call),
+        PrepareFollow -> PreparedFollow = relations::prepare_follow(service, call),
         FetchParent -> FetchedParent = fetch::read_local_parent(service, call.0).await,
         ReadPostTime -> Option<zimra_protocol::Timestamp> =
             reply_removal::read_post_time(service, call).await,

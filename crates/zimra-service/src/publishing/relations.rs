@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
+use zimra_protocol::api::{AccountSummary, Page, PageQuery, PostCounts, Response};
 use zimra_protocol::hash::AddedField;
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
 use zimra_social::outbox;
@@ -16,7 +16,7 @@ use zimra_social::publishing::{
 };
 
 use super::notices::CommitNotice;
-use super::{feed, lists, notices};
+use super::{counts, feed, lists, notices};
 use crate::Service;
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -28,22 +28,33 @@ const FOLLOWER_COUNT_TIMEOUT: Duration = Duration::from_millis(400);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadHead(pub(super) AccountKey);
 
-/// Like [`ReadHead`], with the block or unblock by `author` that the cell of `follower` may lack.
+/// Like [`ReadHead`], with what the cell of `follower` may lack.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareFollow {
     author: AccountKey,
     follower: AccountKey,
 }
 
+/// The result of [`PrepareFollow`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PreparedFollow {
+    head: AuthorHead,
+    /// The author's block or unblock of the follower, if it may be undelivered.
+    notice: Option<Box<CommitNotice>>,
+    /// The follower's cache can have copies of the author's posts that no notice has updated.
+    counts: Vec<(u32, PostCounts)>,
+}
+
 pub(super) fn prepare_follow(
     service: &Service,
     &PrepareFollow { author, follower }: &PrepareFollow,
-) -> Result<(AuthorHead, Option<Box<CommitNotice>>), Error> {
+) -> Result<PreparedFollow, Error> {
     let state = service.host.read_cell(author.cell)?;
     let topic = Topic::Block { blocker_index: author.index, target: follower };
     let is_pending = !state.outbox.is_delivered(outbox::Topic::Publishing(topic), follower.cell);
     let notice = is_pending.then(|| Box::new(CommitNotice(build_notice(&state, topic, 0).0)));
-    Ok((lists::read_head(service, author)?, notice))
+    let counts = counts::list_backfill_counts(&state, author);
+    Ok(PreparedFollow { head: lists::read_head(service, author)?, notice, counts })
 }
 
 /// Returns the other account of a relation. Only a removal, which has no effect, may name the caller.
@@ -92,8 +103,9 @@ impl<'a> WriteOperation<'a> for FollowChange {
         }
         let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
         let head = if is_following {
-            let (head, notice) =
+            let PreparedFollow { head, notice, counts } =
                 service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
+            counts::accept_counts(service, author, &counts, &[follower.cell]);
             if let Some(notice) = notice {
                 // If it arrived after the follow, the notice of an earlier block would end that.
                 notices::commit_notice(service, follower.cell, &notice).await?;

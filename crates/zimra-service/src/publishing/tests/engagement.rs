@@ -149,6 +149,64 @@ fn cached_feed_gets_counts_without_a_fetch_and_never_shows_earlier_ones() {
 }
 
 #[test]
+fn follow_updates_the_counts_of_posts_that_were_cached_before_it() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    let post_id = create_post(alice, "post");
+    assert_eq!(get_texts(bob, &[post_id]), ["post"]);
+    set_liked(carol, post_id, true).unwrap();
+    cluster.advance_time(Duration::from_secs(55));
+    set_following(bob, alice, true).unwrap();
+    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+}
+
+#[test]
+fn feed_gets_archived_counts_when_their_holders_return() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let post_ids = create_posts(alice, 0..20);
+    post_ids.iter().for_each(|&post_id| set_liked(carol, post_id, true).unwrap());
+    wait_for_archiving(&cluster);
+    wait_for_tail(alice, StreamKey::Counts(alice.key));
+    let holders =
+        cluster.get_holder(alice.key.cell).list_archive_holders(alice.key.cell)[0].holders;
+    for user in [alice, bob] {
+        while holders.contains(&get_satellite(&cluster, user.key.cell)) {
+            cluster.move_lease(user.key.cell);
+        }
+    }
+    let count_likes = || -> u32 {
+        let page = load_page(bob, SyncPosition::Newest, 20).unwrap();
+        page.items.iter().map(|post| list_counts(post)[0]).sum()
+    };
+    holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, false));
+    assert_eq!(count_likes(), 8, "only the counts in the cell are readable");
+    holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, true));
+    cluster.advance_time(Duration::from_secs(30));
+    assert_eq!(count_likes(), 20);
+}
+
+/// A known issue: a worker gets no counts while none of its cells follows the author.
+#[test]
+#[should_panic(expected = "the counts went backward")]
+fn feed_keeps_its_counts_on_a_holder_that_has_an_earlier_copy() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    set_following(bob, alice, true).unwrap();
+    let post_id = create_post(alice, "post");
+    wait_for_delivery(&cluster);
+    assert_eq!(get_feed_counts(bob), [0, 0, 0]);
+    let first_holder = get_satellite(&cluster, bob.key.cell);
+    cluster.move_lease(bob.key.cell);
+    set_liked(carol, post_id, true).unwrap();
+    cluster.advance_time(Duration::from_secs(55));
+    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+    cluster.move_lease_to(bob.key.cell, first_holder);
+    assert_eq!(get_feed_counts(bob), [1, 0, 0], "the counts went backward");
+}
+
+#[test]
 fn old_counts_leave_the_cell_and_still_change() {
     let cluster = TestCluster::new();
     let [alice, bob, carol] = sign_up_users(&cluster);
