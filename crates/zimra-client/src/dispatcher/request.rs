@@ -318,8 +318,12 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Returns the time by which a satellite must shorten its timeout. The first answer to a write is
     /// due 2 s after its start, whichever attempt brings it, and even if a packet is lost. A write
-    /// whose own deadline answers in time needs no allowance for that loss.
-    fn compute_timeout_reduction(&self, now: MonotonicTime) -> Duration {
+    /// whose own deadline answers in time needs no allowance for that loss, or for a slow `response_timeout`.
+    fn compute_timeout_reduction(
+        &self,
+        now: MonotonicTime,
+        response_timeout: Duration,
+    ) -> Duration {
         if !self.is_unanswered_write() {
             Duration::ZERO
         } else if self.deadline - self.started_at <= Client::DEFAULT_WRITE_TIMEOUT
@@ -327,7 +331,7 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             now - self.started_at
         } else {
-            now - self.started_at + MIN_RESPONSE_TIMEOUT
+            now - self.started_at + response_timeout
         }
     }
 
@@ -337,7 +341,8 @@ impl<R: ReplySender> PendingRequest<R> {
         satellite: SatelliteId,
         context: &mut Context<N>,
     ) {
-        let reduction = self.compute_timeout_reduction(context.now.monotonic);
+        let response_timeout = context.pool.get_estimator(satellite).get_response_timeout();
+        let reduction = self.compute_timeout_reduction(context.now.monotonic, response_timeout);
         if let ClientFrame::Request { elapsed_ms, .. } = &mut self.frame {
             *elapsed_ms = reduction.as_millis().try_into().unwrap_or(u16::MAX);
         }

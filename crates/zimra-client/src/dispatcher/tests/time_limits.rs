@@ -125,3 +125,14 @@ fn write_is_sent_after_the_last_unsuspected_satellite_has_set() {
         assert!(harness.measure_worst_latency_ms(write_count, 100) < 1500, "seed {seed}");
     }
 }
+
+#[test]
+fn first_answer_is_requested_earlier_from_a_satellite_whose_pongs_are_slow() {
+    let mut harness = Harness::start(0);
+    (harness.get_network().processing_ms, harness.get_network().commit_ms) = (450, 450);
+    harness.measure_worst_latency_ms(5, 1000);
+    harness.get_network().elapsed_times_ms.clear();
+    harness.execute_write().0.unwrap();
+    let elapsed_ms = harness.get_network().elapsed_times_ms[0];
+    assert!(elapsed_ms > 450, "elapsed_ms = {elapsed_ms}");
+}
