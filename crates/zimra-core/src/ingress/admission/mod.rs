@@ -205,7 +205,9 @@ impl<T> Admission<T> {
         // A heartbeat waits for the end of its turn, and its response for the start of another.
         self.network_delay = network_delay.saturating_sub(2 * self.lag);
         let work_share = self.slowdown.compute_work_share();
-        let min_pause = if work_share < 1.0 { TARGET_LAG } else { Duration::ZERO };
+        // Replies that share packets drain a queue that is too short for refusals.
+        let is_saturated = work_share < 1.0 || self.network_delay > MAX_STANDING_DELAY / 2;
+        let min_pause = if is_saturated { TARGET_LAG } else { Duration::ZERO };
         let pause = self.network_delay.saturating_sub(MAX_STANDING_DELAY).max(min_pause);
         let is_paused = now < self.next_batch_at;
         if !is_paused {

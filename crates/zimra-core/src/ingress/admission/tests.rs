@@ -296,3 +296,12 @@ fn starved_worker_delivers_a_post_to_30_000_followers_within_the_lag_limit() {
     let [_, steps] = model.run_load(6, [(Write, 10_000), (Write, 0)]);
     assert_eq!(steps.started_count, 30_000 / 128);
 }
+
+#[test]
+fn short_queue_on_the_network_batches_work_and_refuses_none() {
+    let mut model = Model { network_delay: 3 * MAX_STANDING_DELAY / 4, ..Model::new() };
+    for outcome in model.run_load(3, [(Write, 5000), (CachedRead, 20_000)]) {
+        assert_eq!(outcome.refused_count, 0);
+        assert!((TARGET_LAG / 2..2 * TARGET_LAG).contains(&outcome.longest_wait));
+    }
+}
