@@ -68,7 +68,38 @@ The window shrank whenever acknowledgements were slow, although a smaller one ca
 
 - At 70% of its capacity the worker is 98% busy. When the failed owner takes its cells back 12 s later, the moving event streams treble the median latency, and one or two seeds in eight still fail a few writes.
 - Of 32 overload seeds one failed, by its latency 9 s after the overload; the lowest goodput was 0.88. Of 28 heavy seeds, two of `cpu-throttle` failed.
-- A write that waits for credit counts the satellite's last refusal as its first retry signal. With the default timeout its caller has the result within 1.8 s in any case.
-  **That weakens the check of P5, and must be undone.** With the earlier definition, 6 of 7 load seeds have 4 to 1,698 unanswered writes, so counts of late writes since 51406e8 can be too low.
-  A trial that refused an unsent write after 1 s passed three of those seeds, but broke `backlog_is_served_and_latency_is_normal_after_an_overload`. Limits of 1.2 and 1.4 s failed `cpu-throttle` 1.
-- Other tests became weaker too. `at_70_percent` expects any violation, two admission tests have lower ratios, and the hosts' load scenarios follow a capacity that fell from 4,100 to 2,500 operations a second.
+
+## Second round: an honest check of P5
+
+The first round recorded another request's refusal as the retry signal of a write that waited for credit, for up to 6 s. With the earlier definition, 6 of 7 load seeds had
+up to 1,698 unanswered writes, so the counts of late writes above can be too low. It had also lowered the hosts' capacity from 4,100 to 2,500 operations a second, and their
+scenarios followed. Admission has the batches of 0.5.0 again, and `host-overload` assumes at least 4,100.
+
+A write that must be answered within 2 s can only be sent or refused. Refusing it fails writes in every failover, and sending all of them moves the excess to the satellite.
+So writes have a bounded reserve. Figures are from the simulator, one run a seed; any unrelated commit changes them by about as much as the smaller differences.
+
+| Design | Writes that fail after a power loss at 70% (seeds 0, 1, 6, 7) | Overloads of a host |
+|---|---|---|
+| A reserve of 6 s pays first attempts; a shed write waits 6 s, newest first | 63, 22, 24, 20 | Seed 2: 68% of the capacity |
+| The same, repeats oldest first | 15, 8, 0, 1 | With the next table's first three rows, 11 of 12 were still slow 5 s afterwards |
+| Each postponed write uses up the reserve; without one, a shed write has 2 s | 77, 143, 109, 152 | 8 of 9 pass |
+| A served write returns what it drew | 36, 23, 32, 0 | 4 of 5 pass |
+| **The same with a reserve of 10 s** | 0, 54, 0, 0 | Kept |
+| Twice that reserve | None in 8 seeds | 7 of 7 pass, but `satellite-overload` 0 was still slow 5 s afterwards |
+| Twice the credit of 4 s | 0, 0, 33, 0 | Not kept: no better |
+
+At 70% the successor needs 7 s for the backlog, also because it returns the cells to the restarted owner meanwhile, and every event stream then polls across satellites.
+No reserve separates that from a short overload at twice the capacity. Cheaper moves of streams would.
+
+| Change, on `host-overload` 2 (short of packets) | Goodput over the capacity | Kept |
+|---|---|---|
+| None | 0.65 | |
+| A read without credit fails after 1 s, not 2 | 0.69 | Yes |
+| A shed request returns half of its credit, and a served one 1.5 | 0.80 | No: worse with the next row |
+| Admission pauses for 0.3 of the network's delay | 0.97 | No: writes would load a congested network several times as much |
+| Feed loads keep whole batches on a congested network | 1.04, of a capacity that rose from 5,100 to 6,400 | Yes |
+| Batches are 20 ms apart from a network delay of 50 ms | 1.03 to 1.09. The median latency afterwards had stayed at 190 ms, and now recovers | Yes |
+| The allowance for a write's first answer follows the estimator | 1.03 to 1.02 | Yes, for the late answers of real runs; not measured there |
+
+In `cpu-throttle` 1, two writes were answered after 2.01 s. The requests that had moved to the successor waited 600 ms in its sockets, because its turns were too short to earn a larger read.
+The budget now follows the age of the input. That successor also had a turn of 245 ms, for the polls of all streams: a received call gets its task before its admission. That is open.

@@ -42,9 +42,16 @@ On a quiet 32-core machine, one run of `starved_machine` at 964eba2a had no elec
 - **Workers were blocked, not runnable.** Their `wchan` was `ext4_buffered_write_iter`: a satellite had lost its core inside a write to the log file that all share,
   and held its lock for up to 4 s. The writers were the warning about a slow turn and my own trace. That warning now allows for the slowdown.
 
+## Second round
+
+- **A hung holder kept its leases.** Any reply counted while the prober was starved, and one starved runner excused a blocked one. Each runner now publishes its next timeout, and a satellite
+  with an overdue runner that needs no core does not reply. A reply without starvation counts only while the prober's links are unread. Unit tests show this; no real process was made to hang.
+- **Three probes could outlast the longest failure timeout**, if the follower had few turns. They no longer do.
+- **The read lease lapsed in every long turn**, which caused the 1.4 million stale-lease refusals, and ran handlers again. Reads are confirmed without a clock, so a holder now serves until it resigns.
+  The lease still decides whether it answers a client's probe, which keeps the failover after a cutoff short.
+
 ## Open
 
 - A holder whose turns take seconds keeps its leases, but answers late. The 1,167 violations were all of P5: 1,090 late answers, 76 late deliveries and one late feed entry.
-- Its read lease lapses in every long turn, which caused the 1.4 million stale-lease refusals. Reads are confirmed without a clock anyway, so the lease may not need an expiry. That is untried.
 - Before Linux 6.12 the responder waits for a whole round of the run queue. That was not measured.
 - A holder that is starved without a break, and whose TCP path alone is cut, is not replaced by followers that are starved too.
