@@ -103,3 +103,5 @@ No reserve separates that from a short overload at twice the capacity. Cheaper m
 
 In `cpu-throttle` 1, two writes were answered after 2.01 s. The requests that had moved to the successor waited 600 ms in its sockets, because its turns were too short to earn a larger read.
 The budget now follows the age of the input. That successor also had a turn of 245 ms, for the polls of all streams: a received call gets its task before its admission. That is open.
+
+With all that was kept, the 32 overload seeds pass, with 0.91 to 1.50 of their capacity. At 70%, two of eight seeds fail one write each. Of eight `cpu-throttle` seeds, one has a write that is answered after 2.08 s.

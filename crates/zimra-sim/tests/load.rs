@@ -83,8 +83,7 @@ fn load_that_exceeds_the_capacity_fails_and_replays_exactly() {
 }
 
 #[test]
-#[ignore = "takes minutes, and any change of the product changes which seeds fail"]
-#[should_panic(expected = "overload seeds fail")]
+#[ignore = "takes minutes; run `cargo test -p zimra-sim every_overload_seed -- --ignored`"]
 fn every_overload_seed_passes() {
     let scenarios = [LoadScenario::SatelliteOverload, LoadScenario::HostOverload];
     let failures = describe_failures(&scenarios, LoadOptions::default(), |_| true);
