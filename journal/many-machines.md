@@ -1,5 +1,7 @@
 # Many machines
 
+Later runs are in [whole-peak.md](whole-peak.md).
+
 The goal was the whole peak on a cluster of virtual machines, with real faults. It was not reached.
 Every figure is from one run. The machines were AMD EPYC virtual machines whose speed differed by up
 to 2.5 times, some with 2-4 of their 8 cores stolen. Their network is a user-space tunnel with a 2 ms
