@@ -63,6 +63,13 @@ def after_call(_context, case, response):
         deleted_post_keys.add(keys_by_post_id.get(case.path_parameters["id"]))
 
 
+@schemathesis.hook
+def filter_failure(_context, failure, _case, _response):
+    """`DELETE` only hides a conversation in the caller's list, so it stays readable."""
+    is_use_after_free = type(failure).__name__ == "UseAfterFree"
+    return not (is_use_after_free and failure.operation == "DELETE /v1/conversations/{id}")
+
+
 @schemathesis.check
 def check_refusal_of_valid_request(_context, response, case):
     """A request that matches the schema is invalid only by one of `UNSTATED_RULES`."""
