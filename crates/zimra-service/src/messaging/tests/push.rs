@@ -272,6 +272,8 @@ fn muted_message_does_not_push_another_conversations_edit() {
         ConversationRequest::UpdateRow { conversation_id: muted_id, is_hidden: None, muted_until };
     reader.execute(mute).unwrap();
     sender.send_text(muted_id, "text").unwrap();
+    // The message's notice must precede the edit's, within the wait for streams.
+    cluster.advance_time(Duration::from_millis(500));
     let edit = ConversationRequest::EditMessage { conversation_id, sequence: 1, text: "a".into() };
     sender.execute(edit).unwrap();
     assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), [""; 0]);
