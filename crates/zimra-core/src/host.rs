@@ -70,6 +70,11 @@ impl Host for WorkerHost {
         self.groups.read_cell(cell).ok_or_else(|| ErrorCode::NotHolder.into())
     }
 
+    fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, ()> {
+        let groups = self.groups.clone();
+        Box::pin(async move { _ = groups.confirm_lease(Target::Cell(cell)).await })
+    }
+
     fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {
         self.sender.calls.borrow().router.list_directory_voters(shard)
     }

@@ -44,12 +44,17 @@ pub trait Host {
     /// Fills `buffer` from a cryptographically secure generator.
     fn fill_random(&self, buffer: &mut [u8]);
 
-    /// Returns committed state under a valid read lease, or `NotHolder`, which may be brief. The
-    /// `Ref` may be held while calling any method of the host, but not across an `await`.
+    /// Returns the holder's committed state, or `NotHolder`, which may be brief. The `Ref` may be held
+    /// while calling any method of the host, but not across an `await`. The holder may have been
+    /// replaced, so a task that is no handler of a call to `cell` needs [`Self::confirm_lease`].
     ///
     /// `NotHolder` restarts the whole request on the next holder. After waiting for a distant
     /// satellite, a handler therefore reaches its own cell through [`Self::call_cell`].
     fn read_cell(&self, cell: CellId) -> Result<Ref<'_, CellState>, Error>;
+
+    /// Waits until [`Self::read_cell`] includes every write that was acknowledged before this call,
+    /// or until the lease of `cell` has ended.
+    fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, ()>;
 
     /// Returns the committed state of any local replica, which may be stale.
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;

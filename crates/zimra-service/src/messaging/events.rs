@@ -3,6 +3,9 @@
 //! A stream runs on the client's access satellite, and its whole state is a position in the
 //! account's replicated change log. So a handoff moves no subscription and loses no event. While
 //! this worker holds the home cell, the stream waits there directly; otherwise it long-polls.
+//!
+//! A replaced holder lacks later deletions and revocations. A commit confirms the lease for the events
+//! that it causes. A stream that is behind, or has waited for its client, confirms it before it reads.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -120,14 +123,20 @@ async fn run_stream(
         PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
     let gaps = RefCell::default();
     let sink = FrameSink { service, window, credit: &credit, gaps: &gaps, id, account };
+    // The turn of the last read that was not part of a backlog.
+    let mut read_at = None;
     loop {
         if !poll.is_first {
             // A stream that is not read holds no events, which would miss deletions.
             credit.wait_until_available().await;
         }
         let (position, next_limit) = if poll.is_first || poll.may_wait() {
+            if !poll.is_first && read_at != Some(service.host.get_time().monotonic) {
+                service.host.confirm_lease(account.cell).await;
+            }
             let EventBatch { mut events, mut position, mut is_full, .. } =
                 poll_batch(service, &mut poll).await?;
+            read_at = Some(service.host.get_time().monotonic);
             if let Some(start) = poll.subscription.position.filter(|_| !credit.is_available()) {
                 // The first frame confirms the subscription, and needs no credit.
                 (events, position, is_full) = (Vec::new(), start, true);
@@ -170,6 +179,7 @@ async fn deliver_backlog(
         0 => None,
         item_count => Some(window.reserve_items(account, item_count).await),
     };
+    service.host.confirm_lease(account.cell).await;
     let share = service.messaging.batch_budget.reserve_share(poll.subscription.limit);
     poll.subscription.limit = share.limit;
     let start = service.host.get_time().monotonic;

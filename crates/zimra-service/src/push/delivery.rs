@@ -111,6 +111,7 @@ async fn attempt_push(service: &Service, account: AccountKey, pending: &mut Pend
     };
     let options = CallOptions { priority: Priority::Bulk, ..CallOptions::default() };
     let call = BuildPush { index, position: pending.position };
+    service.host.confirm_lease(cell).await;
     let reply = match build_push(service, cell, &call).await {
         Err(_) => service.call_cell_with(cell, call, options).await,
         push => push,

@@ -93,6 +93,10 @@ impl Host for TestHost {
         state.ok_or(ErrorCode::NotHolder.into())
     }
 
+    fn confirm_lease(&self, _: CellId) -> LocalBoxFuture<'static, ()> {
+        ready(()).boxed_local()
+    }
+
     fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {
         self.world.schedule.get_directory_satellites(shard).into()
     }

@@ -94,6 +94,15 @@ impl Cluster {
         (connection, receiver)
     }
 
+    /// Sends a further `frame` on a connection from [`Self::open_connection`].
+    #[cfg(test)]
+    pub(crate) fn send_client_frame(&mut self, connection: ConnectionId, frame: ClientFrame) {
+        let GroundLink { address, delay, .. } = self.ground.links[&connection];
+        let input = Input::ClientFrame { connection, frame, age: Duration::ZERO };
+        self.queue
+            .schedule_event(self.queue.now + delay, Event::ClientInput(address, input.into()));
+    }
+
     pub(crate) fn close_connection(&mut self, connection: ConnectionId) {
         if let Some(link) = self.ground.links.remove(&connection) {
             self.send_client_input(&link, Input::ClientClosed { connection });
