@@ -16,7 +16,7 @@ impl<M: StateMachine> Replica<M> {
             return None;
         };
         let source = ShippingSource { group: self.group, log, commit: self.commit, state };
-        leader.shipper.advance(context, &source, leader.is_by_transfer)
+        leader.shipper.advance(context, &source)
     }
 
     pub(crate) fn handle_receipt(

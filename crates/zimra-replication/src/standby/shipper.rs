@@ -79,13 +79,12 @@ impl Shipper {
         }
     }
 
-    /// Sends what is due, and returns when to be called again. A lease that came `by_transfer` keeps
-    /// the times of its predecessor's batches, and any other begins with one.
+    /// Sends what is due, and returns when to be called again. Each lease begins with a batch, because
+    /// its predecessor may have ended just before one.
     pub(crate) fn advance<M: StateMachine>(
         &mut self,
         context: &mut Context<M>,
         source: &ShippingSource<'_, M>,
-        by_transfer: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now;
         if now < self.deadline && !source.has_full_batch(self.ready_index) {
@@ -93,13 +92,7 @@ impl Shipper {
         }
         let policy = context.standby_policy.as_ref().filter(|_| source.state.needs_standby())?;
         if self.next_batch_at.is_none_or(|time| time <= now) {
-            let is_postponed = by_transfer && self.next_batch_at.is_none();
             self.begin_interval(context, policy, source.group);
-            if is_postponed {
-                (self.retained_index, self.ready_index) = (0, 0);
-                self.deadline = self.next_batch_at?;
-                return self.next_batch_at;
-            }
         }
         self.feeds.iter_mut().for_each(|feed| feed.check_receipt_deadline(now));
         self.select_feeds(now, policy);

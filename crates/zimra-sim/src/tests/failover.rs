@@ -52,7 +52,7 @@ fn find_directory_holder(cluster: &Cluster) -> Option<SatelliteId> {
     })
 }
 
-fn find_cell_holder(cluster: &Cluster) -> Option<SatelliteId> {
+pub(super) fn find_cell_holder(cluster: &Cluster) -> Option<SatelliteId> {
     cluster.list_cores().find_map(|(address, core)| {
         let is_cell = |group: &GroupId| matches!(group, GroupId::Cell { .. });
         let group = core.list_groups().into_iter().find(is_cell)?;

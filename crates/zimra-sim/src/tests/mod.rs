@@ -18,6 +18,7 @@ mod missed_slot_changes;
 mod requests;
 mod restarts;
 mod rollbacks;
+mod standby_lag;
 mod stopped_clocks;
 mod throttled_links;
 mod vacant_slots;
