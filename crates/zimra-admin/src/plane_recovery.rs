@@ -51,9 +51,10 @@ impl AdminClient {
         options: RecoveryOptions,
     ) -> Result<Vec<GroupName>> {
         let is_stopped = |group: &GroupStatus| {
-            (group.unreachable.len() >= QUORUM_SIZE && group.unreachable.iter().any(&is_lost))
-                // Only its standby copy remains.
-                || group.voters.is_empty() && group.standby.is_some()
+            // A cell has a single voter just after a recovery.
+            let has_no_quorum = group.unreachable.len() >= QUORUM_SIZE
+                || group.standby.is_some() && group.unreachable == group.voters;
+            (has_no_quorum && group.unreachable.iter().any(&is_lost))
                 // An interrupted command has left it in mid-recovery.
                 || group.voters.len() < QUORUM_SIZE && self.has_unfinished_recovery(group.name)
         };

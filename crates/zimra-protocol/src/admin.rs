@@ -233,12 +233,14 @@ pub struct ReplicaStatus {
 }
 
 /// A cell's standby copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandbyStatus {
     /// The cell.
     pub group: GroupId,
     /// The lease number and index of the last entry.
     pub position: (LeaseNumber, u64),
+    /// The cell's voters at that entry.
+    pub voters: Vec<SatelliteId>,
     /// The time since it last had all that the holder had committed; `None` if not since the start.
     pub age: Option<Duration>,
     /// The size of its checkpoint and entries.

@@ -1,13 +1,13 @@
 //! Names the satellites that an unavailable group waits for, if no current replica can.
 //!
 //! Neither the schedule nor an outdated replica shows where a group stopped. The satellites that it
-//! has left do: each keeps a tombstone with the voters that replaced it.
+//! has left do: each keeps a tombstone with the voters that replaced it. So does its standby copy.
 
 use std::collections::BTreeMap;
 
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::{ReplicaFilter, ReplicaStatus};
-use zimra_protocol::{GroupId, SatelliteId};
+use zimra_protocol::{GroupId, LeaseNumber, SatelliteId};
 
 use super::{COPY_COUNT, GroupName, GroupStatus, Reports, list_standby_copies};
 use crate::AdminClient;
@@ -33,7 +33,7 @@ impl AdminClient {
         let reachable = reports.values().flatten().map(|report| report.satellite).collect();
         let tombstones =
             self.fetch_reports(reachable, ReplicaFilter::Tombstones(lost.clone())).await;
-        apply_tombstones(&self.cluster.schedule, reports, &tombstones, &lost, groups);
+        apply_traces(&self.cluster.schedule, reports, &tombstones, &lost, groups);
     }
 }
 
@@ -41,24 +41,48 @@ fn list_replicas(reports: &Reports) -> impl Iterator<Item = &ReplicaStatus> {
     reports.values().flatten().flat_map(|report| &report.replicas)
 }
 
-fn apply_tombstones(
+/// The voters that a group had at one position of its log.
+struct Trace<'a> {
+    position: Option<(LeaseNumber, u64)>,
+    lease_number: LeaseNumber,
+    voters: &'a [SatelliteId],
+}
+
+/// Returns the newest trace of each group.
+fn collect_traces<'a>(
+    reports: &'a Reports,
+    tombstones: &'a Reports,
+) -> BTreeMap<GroupId, Trace<'a>> {
+    let copies = list_standby_copies(reports).map(|(_, it)| {
+        let (position, lease_number) = (Some(it.position), it.position.0);
+        (it.group, Trace { position, lease_number, voters: &it.voters })
+    });
+    let tombstones = list_replicas(tombstones).map(|it| {
+        let (position, lease_number) = (it.last_position, it.lease_number);
+        (it.group, Trace { position, lease_number, voters: &it.voters })
+    });
+    let mut oldest_first = Vec::from_iter(copies.chain(tombstones));
+    oldest_first.sort_by_key(|(_, trace)| trace.position);
+    BTreeMap::from_iter(oldest_first)
+}
+
+fn apply_traces(
     schedule: &Schedule,
     reports: &Reports,
     tombstones: &Reports,
     lost: &[GroupId],
     groups: &mut BTreeMap<GroupName, GroupStatus>,
 ) {
-    let [replicas, tombstones] = [reports, tombstones].map(|reports| {
-        let mut oldest_first = Vec::from_iter(list_replicas(reports));
-        oldest_first.sort_by_key(|replica| replica.last_position);
-        BTreeMap::from_iter(oldest_first.into_iter().map(|replica| (replica.group, replica)))
-    });
+    let mut oldest_first = Vec::from_iter(list_replicas(reports));
+    oldest_first.sort_by_key(|replica| replica.last_position);
+    let replicas = BTreeMap::from_iter(oldest_first.into_iter().map(|it| (it.group, it)));
+    let traces = collect_traces(reports, tombstones);
     let silent = Vec::from_iter(reports.iter().filter(|(_, it)| it.is_err()).map(|(id, _)| *id));
     for group in lost {
         let name = GroupName::from(*group);
         let newest_position = replicas.get(group).and_then(|replica| replica.last_position);
-        if let Some(tombstone) = tombstones.get(group)
-            && tombstone.last_position > newest_position
+        if let Some(trace) = traces.get(group)
+            && trace.position > newest_position
         {
             let status = groups.get(&name);
             // A voter that answers and still has its replica is not the obstacle.
@@ -67,12 +91,11 @@ fn apply_tombstones(
                     reports.get(voter).into_iter().flatten().flat_map(|it| &it.replicas);
                 replicas.any(|it| it.group == *group && it.last_position > Some((0, 0)))
             };
-            let mut traced = GroupStatus::from_missing_voters(name, &tombstone.voters);
+            let mut traced = GroupStatus::from_missing_voters(name, trace.voters);
             traced.unreachable.retain(|voter| !has_replica(voter));
-            traced.lease_number =
-                tombstone.lease_number.max(status.map_or(0, |it| it.lease_number));
+            traced.lease_number = trace.lease_number.max(status.map_or(0, |it| it.lease_number));
             traced.newest_replica = status.and_then(|status| status.newest_replica);
-            if tombstone.voters != status.map_or(&[][..], |status| &status.voters) {
+            if trace.voters != status.map_or(&[][..], |status| &status.voters) {
                 groups.insert(name, traced);
             }
         } else if newest_position.is_none() {

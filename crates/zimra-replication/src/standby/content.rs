@@ -4,7 +4,8 @@ use bytes::Bytes;
 use zimra_protocol::codec::DecodeError;
 use zimra_protocol::{GroupId, StateMachine};
 
-use crate::log::{Payload, Position};
+use crate::log::{Entry, Payload, Position};
+use crate::membership::Membership;
 use crate::message::CheckpointHeader;
 use crate::record::Record;
 
@@ -33,12 +34,15 @@ pub struct StandbyContent {
     /// Encoded records of entries, each with its last position.
     pub(super) batches: Vec<(Position, Bytes)>,
     batch_bytes: u64,
+    /// The voters after the last entry.
+    pub(super) membership: Membership,
 }
 
 impl StandbyContent {
     pub(super) fn new(header: CheckpointHeader) -> Self {
+        let membership = header.membership.clone();
         let checkpoint = StandbyCheckpoint { header, chunks: Vec::new() };
-        Self { checkpoint, batches: Vec::new(), batch_bytes: 0 }
+        Self { checkpoint, batches: Vec::new(), batch_bytes: 0, membership }
     }
 
     /// Returns the last complete copy in the log records `payloads`.
@@ -58,6 +62,7 @@ impl StandbyContent {
                     let term = entries.last().map_or(previous.term, |entry| entry.term);
                     for content in complete.iter_mut().chain(&mut partial) {
                         if content.get_position() == previous {
+                            content.apply_memberships(&entries);
                             content.push_batch(Position { term, index }, payload.clone());
                         }
                     }
@@ -70,6 +75,15 @@ impl StandbyContent {
 
     pub(super) fn get_position(&self) -> Position {
         self.batches.last().map_or(self.checkpoint.header.position, |&(last, _)| last)
+    }
+
+    /// Records the changes of voters among `entries`, which are to be the next batch.
+    pub(super) fn apply_memberships(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            if let Payload::Membership(membership) = &entry.payload {
+                self.membership.clone_from(membership);
+            }
+        }
     }
 
     pub(super) fn push_batch(&mut self, last: Position, record: Bytes) {
@@ -92,9 +106,8 @@ impl StandbyContent {
         let Some(index) = self.batches.iter().position(|&(last, _)| last == position) else {
             return false;
         };
-        let previous =
-            std::mem::replace(self, Self { checkpoint, batches: vec![], batch_bytes: 0 });
-        for (last, record) in previous.batches.into_iter().skip(index + 1) {
+        (self.checkpoint, self.batch_bytes) = (checkpoint, 0);
+        for (last, record) in std::mem::take(&mut self.batches).into_iter().skip(index + 1) {
             self.push_batch(last, record);
         }
         true
@@ -106,31 +119,26 @@ impl StandbyContent {
         group: GroupId,
     ) -> Result<(M, StandbyCheckpoint), DecodeError> {
         let (position, mut state) = (self.get_position(), M::new(group));
-        let mut membership = self.checkpoint.header.membership;
         self.checkpoint.chunks.iter().try_for_each(|chunk| state.load_chunk(chunk))?;
         for (_, record) in self.batches {
             let Record::Entries { entries, .. } = Record::decode(&record)? else { continue };
             for entry in entries {
-                match entry.payload {
-                    Payload::Command(command) => {
-                        M::validate_command(group, &command)?;
-                        state.apply_command(&command);
-                    }
-                    Payload::Membership(next) => membership = *next,
-                    Payload::Empty => {}
+                if let Payload::Command(command) = entry.payload {
+                    M::validate_command(group, &command)?;
+                    state.apply_command(&command);
                 }
             }
         }
         // An encoder's buffer has spare capacity.
         let chunks = state.take_checkpoint().map(|chunk| Bytes::copy_from_slice(&chunk)).collect();
-        Ok((state, StandbyCheckpoint { header: CheckpointHeader { position, membership }, chunks }))
+        let header = CheckpointHeader { position, membership: self.membership };
+        Ok((state, StandbyCheckpoint { header, chunks }))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Entry;
 
     fn build_begin(index: u64) -> Record {
         let header =

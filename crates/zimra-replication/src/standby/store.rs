@@ -116,6 +116,7 @@ impl StandbyCopy {
         entries.drain(..known_count);
         if let Some(term) = entries.last().map(|entry| entry.term) {
             let index = own.index + entries.len() as u64;
+            self.content.iter_mut().for_each(|it| it.apply_memberships(&entries));
             let record = Record::Entries { previous: own, entries, commit_index: index }.encode();
             let record = Bytes::copy_from_slice(&record);
             self.write_payload(context, key, record.clone());
@@ -223,12 +224,14 @@ impl StandbyStore {
 
     pub(crate) fn list_copies(&self, now: MonotonicTime) -> impl Iterator<Item = StandbyStatus> {
         self.copies.iter().filter_map(move |(key, copy)| {
-            let Position { term, index } = copy.get_position()?;
+            let content = copy.content.as_ref()?;
+            let Position { term, index } = content.get_position();
             Some(StandbyStatus {
                 group: key.to_copied_group(),
                 position: (term, index),
+                voters: content.membership.list_satellites().to_vec(),
                 age: copy.completed_at.map(|time| now - time),
-                size_bytes: copy.content.as_ref()?.count_bytes(),
+                size_bytes: content.count_bytes(),
             })
         })
     }

@@ -18,9 +18,9 @@ pub(super) fn check_standby(
         copies.filter(|copy| copy.group == group).map(move |copy| (address.satellite, copy))
     }));
     let get_plane = |satellite| cluster.schedule.get_constellation().get_plane(satellite);
-    match copies[..] {
+    match &copies[..] {
         [(satellite, copy)]
-            if get_plane(satellite) != get_plane(holder)
+            if get_plane(*satellite) != get_plane(holder)
                 && copy.age.is_some_and(|age| age <= MAX_STANDBY_LAG) =>
         {
             Ok(())

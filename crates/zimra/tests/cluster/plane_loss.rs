@@ -8,7 +8,7 @@ use zimra_protocol::timing::MAX_STANDBY_LAG;
 
 use crate::harness::{Environment, LAGOS, Server, send_signal, wait_until};
 use crate::http::{Conversation, User};
-use crate::operator_faults::list_replica_ids;
+use crate::operator_faults::{UNLIMITED_MS, kill_satellites, list_replica_ids};
 
 /// A cluster without handoffs, with one conversation in Lagos.
 struct Fixture {
@@ -78,6 +78,24 @@ fn destroyed_plane_is_recovered_with_every_write_that_was_5_s_old() {
     assert_ne!(User::sign_up_with_retries(&server, "noor").account_id, user.account_id);
     environment.expect_success("status --wait-healthy");
     assert_eq!(environment.get_status("")["retired"].as_array().unwrap().len(), 8);
+}
+
+#[test]
+fn recovery_of_a_plane_leaves_the_cell_of_another_stopped_plane_alone() {
+    let Fixture { server: _server, user, mut conversation, environment, plane } = Fixture::new();
+    let cell = environment.get_lagos_status();
+    let (status, voters) = (environment.get_status(""), list_replica_ids(&cell));
+    let satellites = status["satellites"].as_array().unwrap();
+    let standby = satellites.iter().find(|it| it["id"] == cell["standby"]["satellite"]).unwrap();
+    let lost_plane = (0..4).find(|it| *it != plane && standby["plane"] != *it).unwrap();
+    let lost = satellites.iter().filter(|it| it["plane"] == lost_plane).map(|it| it["id"].clone());
+    kill_satellites(&environment, &Vec::from_iter(lost.chain(voters.clone())), UNLIMITED_MS);
+    let output =
+        environment.read_output(&format!("recover --plane {lost_plane} --accept-data-loss"));
+    assert!(!output.contains("Recovered cell"), "{output}");
+    kill_satellites(&environment, &voters, 1);
+    conversation.send_message_with_retries(&user);
+    conversation.check_history(&user);
 }
 
 #[test]
