@@ -1,9 +1,11 @@
 //! Files as users see them. `archive::tests::media` tests their copies.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::api::{
     AccountRequest, Attachment, ConversationRequest, FileBytes, FileDescriptor, Media,
@@ -253,6 +255,28 @@ fn deleting_a_message_or_post_erases_its_files_whether_archived_or_not() {
         }
         assert_eq!(list_file_holders(&cluster), []);
     }
+}
+
+#[test]
+fn upload_whose_repeat_has_completed_and_been_deleted_meanwhile_is_refused_for_good() {
+    let cluster = TestCluster::new();
+    let alice = TestUser::sign_up(&cluster, "alice", LAGOS);
+    let request =
+        alice.build_request(build_upload(MediaPurpose::Post, &generate_content(1, 10), true));
+    let mut first_attempt = pin!(cluster.send_request(&request));
+    let deliver_content = cluster.delay_messages(|| {
+        for _ in 0..100 {
+            assert!(first_attempt.as_mut().now_or_never().is_none());
+            cluster.advance_time(Duration::from_millis(1));
+        }
+    });
+    let media_id = alice.send_upload(&request).unwrap().media.unwrap().media_id;
+    alice.execute(MediaRequest::DeleteMedia { media_id }).unwrap();
+    deliver_content();
+    let error = cluster.block_on(first_attempt).unwrap_err();
+    assert_eq!((error.code, error.is_final), (ErrorCode::NotFound, true));
+    cluster.advance_time(ERASURE_TIME);
+    assert_eq!(list_file_holders(&cluster), []);
 }
 
 #[test]
