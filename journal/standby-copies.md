@@ -65,10 +65,23 @@ The same load on `full`, with 80,000 idle accounts in 11,759 cells, on a quiet 3
 30.5 s after its start. Of 3,831 writes, 25 were lost, the oldest 1.02 s old, and no id was issued twice. Two of the three other cities had no retry signal. Dhaka had six, and a write that took 4.1 s,
 near the end of the command. That was not traced; the announcements are the suspect.
 
+## What a second tester found
+
+- **The copy lagged by up to 5.9 s without any fault**, in three and eight of 220 samples of `dev` with five cells, on a heavily loaded machine. A holder that got its lease by a transfer waited for the next shared time, to save a wake-up.
+  But its predecessor rounds that time up to a heartbeat and may hand off in between, and a move of the copy changes the time. Either skipped a batch. Every lease now begins with one.
+  A phase that survives the move would have cured only the second cause. The cost is one batch a handoff, and was not measured.
+- **`--plane` also recovered the cells of other stopped planes.** A cell without a tombstone counted as waiting for every silent satellite, so it continued from its copy although its voters could return
+  with every write. The copy now reports its voters, which count like a tombstone's, in `zimra status` too.
+- **The manifest on one holder and the file on two** were faults of the check. The first is the emptied manifest of a lost batch. The second is an upload whose completion was lost, and which is open again until it expires.
+  The check had skipped all index entries of a recovered cell. It now follows the manifests from the partition's version, and skips only what belongs to another batch and has no record.
+
+These found nothing on real processes: a command that is killed seven times, a plane that starts again without knowing of its retirement, a loss just after the copy's move, a cell with 13,000 messages of 3.8 KB,
+the erasure of deleted text on a standby that is cut off or restarted, and that of the old archive after `--create-empty`.
+
 ## Open
 
 - **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices. One announcement for the set was not built.
+  It needs a relay that answers for the notices: a cell would stall them while it is unavailable, and a task in memory needs a new command, because a cell's recovery count can change meanwhile.
 - **The copy is no witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It could show older losses, for one more distant call in every recovery election.
   Until then, a cell that continues from such disks overwrites the copy.
-- **A file on two holders.** One of 16 later seeds of `--plane-loss` ended with a file that the replacement of a lost holder did not have. It was not traced, so it is not known whether its upload was lost.
-  After other changes the same seed, 12, ended with a manifest on one holder instead, which may be that of a lost batch.
+- **The simulator's devices ignore retirement.** They pick a satellite of the lost plane in 19 of 20 attempts. That probably explains one run in about 100, in which a recovered cell got no write within 30 s.

@@ -9,12 +9,11 @@ use zimra_replication::Role;
 use zimra_service::select_archive_shard;
 use zimra_social::CellState;
 
+use super::lost_batches::{KeptBatches, is_upload_open};
 use crate::cluster::Cluster;
 
 /// The cell and partition number in an archive key.
-const PARTITION_BYTES: Range<usize> = 2..10;
-/// The longest version and sequence number, the length of an empty list, and a checksum.
-const EMPTY_CHUNK_BYTES: usize = 25;
+pub(super) const PARTITION_BYTES: Range<usize> = 2..10;
 
 /// A partition, as its cell records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,8 +63,12 @@ pub(crate) fn list_archived_partitions(cluster: &Cluster) -> Vec<ArchivedPartiti
 impl ArchivedPartition {
     /// Returns the key of the manifest of the partition's version.
     fn build_key(&self) -> Vec<u8> {
-        let (cell, number) = (self.cell.0.to_be_bytes(), self.number.to_be_bytes());
-        [&[1, b'm'][..], &cell, &number, &self.version.to_be_bytes()].concat()
+        [&self.build_prefix(b'm')[..], &self.version.to_be_bytes()].concat()
+    }
+
+    /// Returns the start of the partition's keys of one `kind`.
+    pub(super) fn build_prefix(&self, kind: u8) -> Vec<u8> {
+        [&[1, kind][..], &self.cell.0.to_be_bytes(), &self.number.to_be_bytes()].concat()
     }
 
     fn is_stored_on(&self, cluster: &Cluster, satellite: SatelliteId) -> bool {
@@ -99,7 +102,7 @@ pub(crate) fn check_archive_holders(cluster: &Cluster) -> Result<(), String> {
 }
 
 fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<(), String> {
-    let (mut holders, mut recovered_cells) = (BTreeMap::new(), BTreeSet::new());
+    let (mut holders, mut kept_batches) = (BTreeMap::new(), BTreeMap::new());
     for partition in list_archived_partitions(cluster) {
         partition.check_spread(cluster)?;
         let is_stored = |holder: &SatelliteId| partition.is_stored_on(cluster, *holder);
@@ -107,7 +110,10 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
             return Err(format!("a holder of {partition:?} lacks its version"));
         }
         holders.insert((partition.cell, partition.number), partition.holders);
-        recovered_cells.extend(partition.is_recovered.then_some(partition.cell));
+        if partition.is_recovered {
+            let batches = KeptBatches::load(cluster, &partition)?;
+            kept_batches.insert((partition.cell, partition.number), batches);
+        }
     }
     let archives = || cluster.satellites.iter().map(|(id, satellite)| (*id, &satellite.archive));
     let stores = Vec::from_iter(archives().map(|(id, archive)| (id, archive.store.lock_entries())));
@@ -124,17 +130,21 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
         let key_text = key.escape_ascii();
         let (fields, _) = key[PARTITION_BYTES].as_chunks();
         let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
-        // A lost batch leaves its index entries and empty chunks, which a later holder has never had.
-        let is_empty_chunk =
-            key[1] == b'r' && values.values().all(|it| it.len() <= EMPTY_CHUNK_BYTES);
-        if recovered_cells.contains(&cell) && (b"tk".contains(&key[1]) || is_empty_chunk) {
-            continue;
+        let (suffix, batches) = (&key[PARTITION_BYTES.end..], kept_batches.get(&(cell, number)));
+        if let Some(batches) = batches {
+            values.retain(|_, value| !batches.is_lost_entry(key[1], suffix, value));
         }
         let expected = holders.get(&(cell, number)).copied();
         let expected =
             BTreeSet::from(expected.unwrap_or_else(|| get_first_holders(cluster, cell, number)));
         values.retain(|satellite, _| includes_former_holders || expected.contains(satellite));
-        if !values.is_empty() && values.keys().ne(&expected) {
+        let may_lack_copies = || {
+            batches.is_some()
+                && key[1] == b'F'
+                && values.keys().all(|it| expected.contains(it))
+                && is_upload_open(cluster, cell, suffix)
+        };
+        if !values.is_empty() && values.keys().ne(&expected) && !may_lack_copies() {
             let actual = values.keys();
             return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zimra_core::NodeCore;
+use zimra_protocol::timing::STANDBY_INTERVAL;
 use zimra_protocol::{GroupId, SatelliteId, StateMachine, WorkerAddress};
 use zimra_replication::{GroupStatus, Role};
 use zimra_social::outbox::DeliveryClass;
@@ -170,8 +171,12 @@ fn check_idle(cluster: &Cluster, address: WorkerAddress, core: &NodeCore) -> Res
         return Err(format!("{name} is {}", metrics[name]));
     }
     let sleep = cluster.find_next_turn_time(address).map(|time| time - cluster.get_time());
-    let has_state = !core.list_groups().is_empty() || metrics["standby_copies"] > 0;
-    if !has_state && sleep.is_some_and(|sleep| sleep < MIN_IDLE_SLEEP) {
+    // A standby's only timer is for a batch that is overdue.
+    let min_sleep = match metrics["standby_copies"] {
+        0 => MIN_IDLE_SLEEP,
+        _ => STANDBY_INTERVAL.min(cluster.schedule.get_tenure_length() / 3),
+    };
+    if core.list_groups().is_empty() && sleep.is_some_and(|sleep| sleep < min_sleep) {
         return Err(format!("a worker without replicas has a timer in {sleep:?}"));
     }
     Ok(())

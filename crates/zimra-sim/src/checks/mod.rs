@@ -4,12 +4,14 @@
 //! - `responses` checks what that history omits: error codes, answer times and handles.
 //! - `invariants` checks disks and replicas after every event.
 //! - `archive` checks the archive stores against the holders that the cells record.
+//! - `lost_batches` names the entries of those stores that a forced recovery has left behind.
 //! - `convergence` checks the state that the cluster reaches after the faults.
 
 mod archive;
 mod convergence;
 mod cursors;
 mod invariants;
+mod lost_batches;
 mod responses;
 mod standby;
 
