@@ -69,6 +69,7 @@ near the end of the command. That was not traced; the announcements are the susp
 
 - **The copy lagged by up to 5.9 s without any fault**, in three and eight of 220 samples of `dev` with five cells, on a heavily loaded machine. A holder that got its lease by a transfer waited for the next shared time, to save a wake-up.
   But its predecessor rounds that time up to a heartbeat and may hand off in between, and a move of the copy changes the time. Either skipped a batch. Every lease now begins with one.
+  Side by side, four clusters with the wait exceeded 5 s four times in 150 s, and four without it never did.
   A phase that survives the move would have cured only the second cause. The cost is one batch a handoff, and was not measured.
 - **`--plane` also recovered the cells of other stopped planes.** A cell without a tombstone counted as waiting for every silent satellite, so it continued from its copy although its voters could return
   with every write. The copy now reports its voters, which count like a tombstone's, in `zimra status` too.
