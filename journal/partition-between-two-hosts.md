@@ -29,3 +29,8 @@ Of four later failures that I traced, three were far writes that lost 0.5-1 s be
 The fourth was a feed load that fetched its page four times, as the revisions of its authors kept changing. Sending an attempt along with the probe would save a round trip; I did not build that.
 In about 5 of 1,000 seeds, a satellite also reports a slow link, which I did not trace. `one_dropped_direction_passes_for_no_slow_link_in_any_seed` shows that.
 `one_dropped_direction_fails_no_request_in_any_seed` is expected to fail.
+
+In one seed of the two-way partition, a write was repeated 260 ms after a recovery had revoked its token, and got `outcome_unknown` after 8 s.
+By reading, its first attempt was lost in the partition, and `unauthenticated` is not final, so the caller could not report that refusal. I did not trace the attempts.
+Since a change of the standby shifted the seeds, a `RevokeSession` of seed 7 gets `outcome_unknown` instead, which I did not trace at all.
+`revocation_gets_its_result_during_a_partition` runs that seed, and is expected to fail.
