@@ -8,6 +8,27 @@ and the defaults of `request_interval_ms` and `owner_resolution`.
 All runs are of `cargo build --release` on quiet 32-core AMD EPYC machines, unless a row says otherwise. A letter names the machine. **Compare only rows of one machine:**
 0c4d2b8 served 87,300 operations a second in `hot_cell` on machine A, and 114,600 on an earlier one. Steal was under 0.1 cores, and P1-P5 were kept, unless a row says otherwise.
 
+## Fleet against 0.5.0
+
+| Three alternating runs | 0.5.0 | e9a4361e | The same, [profile-guided](../journal/profile-guided-build.md); one run |
+|---|--:|--:|--:|
+| Operations per core-second | 2,909, 3,150, 3,155 | 2,843, 2,828, 2,861 | 3,183 |
+| Local send p99 during handoffs, ms | 91, 73, 70 | 60, 60, 60 | 57 |
+| Feed load p99, ms | 75, 38, 30 | 31, 32, 30 | 28 |
+| Context switches; syncs an operation | 2.8; 0.23 | 3.4; 0.33 | 3.5; 0.33 |
+| Steal | 0.24, 0.01, 0.01 | 0.01, 0.02, 0.01 | 0.03 |
+
+**The ordinary build serves 10% fewer operations per core-second than 0.5.0,** by the medians, and the ranges do not overlap. It has more context switches and syncs an operation; their cause was not isolated.
+The profile-guided build gained 12% over it. 0.5.0 was not built that way.
+
+Memory was 16.4 GB in all four runs, and 17.1 KB an account above an empty cluster: cell state 7.0 GB, allocator 3.5, logs 1.5. Before standby copies, logs took 0.1 GB of memory,
+and 6.4 KB an account on disk, now 8.1. One sample of `FilePmdMapped`, near the end of a run, was 0, so the code's huge pages probably had no effect on this machine.
+
+On the same machine, one run each:
+
+- `peak.toml` passed with 1,687 operations per core-second, a handoff send p99 of 63 ms and a feed load p99 of 23.6 ms. No run isolates the cost of standby copies or of the new features.
+- `hot_post.toml` stored 600,000 likes with a p99 of 35 ms and no error, while the cell's send p99 rose from 30 to 34 ms. It failed two criteria: a far send's handoff penalty of 33 ms, and a feed load p99 of 25.5 ms.
+
 ## `request_interval_ms` stays at 7
 
 | `peak.toml`, 40 s, alternating | 7 | 0 |
