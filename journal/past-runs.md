@@ -508,3 +508,25 @@ has 20 posts: 7.7 KB of JSON, or 2.7 KB compressed.
 In three alternating runs of `peak.toml --scale 0.028 --duration 24` on 32 cores, with up to 0.37 of steal, 0.4.0 served 4,058, 3,808 and 3,778 operations per
 core-second, and e1afc13 3,810, 3,667 and 3,630. That build neither confirmed reads nor logged every preview. All six kept every promise with no error; two of each
 missed a latency target. In three more runs each, on another machine, both 0.4.0 and a later build failed in the preload.
+
+## Many machines, version 0.4.0
+
+These runs of version 0.4.0 use city gateways, with p99 limits of 100 and 50 ms, on virtual machines whose network is a
+single-threaded tunnel with a round trip of 2-3 ms. Such a host saturates at about 4 of its 8 cores, and one that loses cores to steal decides the run.
+No run lost a write or gave a wrong answer. An account takes **26-30 KB** of memory and **18-20 KB** of disk.
+
+| Hosts × cores | Scale; seconds | Steal | Operations per core-second | p99: local send; feed load, ms | Errors | Violations of P5 |
+|---|---|--:|--:|--:|--:|--:|
+| 13 × 8, two runs | 0.05; 85 | 1.9, 4.5 | **5,457, 4,995** | 52, **189**; 29, **161** | 0 | 0 |
+| 11 × 8, best of three | 0.1; 150 | 2.0 | **7,335** | **173; 91** | **2,552** | 0 |
+| 11 × 8, worst of three | 0.1; 150 | 4.7 | **6,860** | **1,952; 1,273** | **950,883** | **29,801** |
+| 36 × 8, an earlier build | 0.25; 80 | 40 | **8,477** | **372; 241** | **84,936** | **47** |
+| 496 × 1, with 24 resets of owners | 0.01; 250 | 8.7 | **2,030** | 94; **56** | 0 | 0 |
+
+In `gateway_peak.toml` at scale 0.07 on 13 hosts, the busiest host really loses power for 20 s, and is later partitioned for 20 s.
+
+| | Post to 5 million followers, ms | Stall, ms | Errors | Violations of P5 | Local send p99.9, ms |
+|---|--:|--:|--:|--:|--:|
+| Two runs | 1,201, 1,522 | 1,687, 1,539 | 0, 0 | **575, 42** | 916, 1,153 |
+
+Those violations are [partly diagnosed](write-waited-for-a-hedge.md). Three runs without the [last fix](host-failover.md) had none, but stalled for 8.2 s.
