@@ -21,4 +21,4 @@ These are CPU times in us on a loaded machine, one run each: of flushes and comp
 A history page is a range scan, which no filter shortens, so it pays for each further table. The peak has an estimated 0.06 scans for each entry, and with those the best row gains
 10-20%. The archive's threads are 1-2% of a fleet that is not overloaded, so that is about 0.3% of all, for slower pages. Nothing was changed.
 
-Tiered merges would write about a third as much, but `lsm_tree` [accepts no strategy of ours](purge-without-space.md).
+Tiered merges would write about a third as much, but `lsm_tree` [accepts no strategy of ours](bugs/purge-without-space.md).

@@ -1,6 +1,6 @@
 # Archive partitions replace their holders
 
-**Problem.** A shard's three holders were a function of the configuration, and [one spare](holder-that-never-returns.md) covered only the first loss. On real processes, four
+**Problem.** A shard's three holders were a function of the configuration, and [one spare](bugs/holder-that-never-returns.md) covered only the first loss. On real processes, four
 single losses, each over two minutes after the last, deleted acknowledged history. A fleet loses about a fifth of its satellites a year, so every shard gets there.
 
 ## Who records the holders
@@ -31,7 +31,7 @@ have a gap, and during a stepwise purge a tombstone uncovers the old tree's valu
 | Option | Verdict |
 |---|---|
 | Compare with 16 fixed candidates of each shard | About 150 peers a satellite in `full`, 240,000 connections at a start, and one dead candidate blocks the confirmation. Not built. |
-| Wait for the audit | Ten minutes in which the status is wrongly healthy, as in [replaced-hosts-lost-the-archive.md](replaced-hosts-lost-the-archive.md). |
+| Wait for the audit | Ten minutes in which the status is wrongly healthy, as in [replaced-hosts-lost-the-archive.md](bugs/replaced-hosts-lost-the-archive.md). |
 | Later holders announce themselves every 20 s | Chosen. The status takes the holders from the cells, and counts a copy only once its satellite has compared with both, which closes those 20 s. |
 
 ## After a forced recovery

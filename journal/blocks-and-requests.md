@@ -16,7 +16,7 @@ initiator is its creator, not the member who added the owner, and a follow chang
 
 ## A shared group
 
-[An earlier decision](block-in-a-shared-group.md) delivered a blocked member's messages, because hiding a record leaves a gap, and refusing it lets one member silence all. Withholding
+[An earlier decision](bugs/block-in-a-shared-group.md) delivered a blocked member's messages, because hiding a record leaves a gap, and refusing it lets one member silence all. Withholding
 only its content does neither. It is a filter on the reply, so an unblock restores the text, and caches stay shared. It works in one direction: otherwise a member could hide its messages from the admins by blocking them.
 
 A title has no sender in a list, and storing one would change the previews. So any member's block of an admin refuses that admin's titles. The admin can remove the member.

@@ -44,7 +44,7 @@ Except where noted, the others were rejected by reasoning.
 
 Roll back every disk that has a message or post, to a time after the last record. Compare that with a power loss at the time of the backup. All disks are equal, so the cell
 serves in both or in neither, and it must serve after a power loss. A record of each write before its acknowledgement would be a third synchronous copy
-([two-old-disks.md](two-old-disks.md)). Each sign-up and each lease is a record, so this never gives out an account id again, and the backup must be less than one lease old.
+([two-old-disks.md](bugs/two-old-disks.md)). Each sign-up and each lease is a record, so this never gives out an account id again, and the backup must be less than one lease old.
 
 ## Counts do not identify accounts
 

@@ -56,7 +56,7 @@ So a quorum of the sender's cell must know the number. It must also know that th
 The conversation's cell knows that only at the end of its commit, so a round of the sender's cell has to start after it.
 
 Anything that the sender's cell commits earlier, be it an [intent](send-intents.md) or a predicted number, leaves it in doubt, as in a two-phase commit. Then the list must
-fail or omit its numbers, which was [a bug](open-intent-failed-a-list.md). Two cells with the same voters would almost never be in doubt, but their sends are not the tail, and would take a third command.
+fail or omit its numbers, which was [a bug](bugs/open-intent-failed-a-list.md). Two cells with the same voters would almost never be in doubt, but their sends are not the tail, and would take a third command.
 
 ## The slowest routes
 

@@ -23,5 +23,5 @@ election. `cpu-throttle` reproduces the starved owner: goodput falls from 1,350 
 
 **What failed.** `CpuThrottle` first had its own draw among a seed's fault kinds. That moved the random stream of every directed
 test, and under the new stream one of 120 posts in `large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account` was
-disturbed. That was [a fault of the simulator](simulated-acknowledgements.md). The fault now accompanies `CpuShortage`, which keeps
+disturbed. That was [a fault of the simulator](bugs/simulated-acknowledgements.md). The fault now accompanies `CpuShortage`, which keeps
 the streams.

@@ -29,7 +29,7 @@ Neither was built. The restored cluster stores nothing about the lost account, s
 ## 2. The lost voters start first (`lost_majority`)
 
 Run 1: the cluster stops, and a set S of satellites starts. Run 2: S is lost, the others recover the cell and acknowledge a write, they stop, and S starts. S has the same disks and messages in both.
-It can serve in run 1 and wait in run 2 only if every set that may serve meets every set that may recover. [The choices](lost-voters-that-start-first.md#what-stays-open-and-why-no-fix-exists) are to forbid a recovery on
+It can serve in run 1 and wait in run 2 only if every set that may serve meets every set that may recover. [The choices](bugs/lost-voters-that-start-first.md#what-stays-open-and-why-no-fix-exists) are to forbid a recovery on
 the only surviving host, or to let one dead host stop a restarted cluster. `zimra retire` changes nothing, because no member of S hears of it.
 
 The progress entry narrows S: it must have half of the arbiters, all voters, and no copy of the directory shard that has recorded the recovered cell. Once its holder reaches a shard that has, it resigns at its next lease or sign-up.

@@ -18,4 +18,4 @@ So both are data that the guarantees need at any age, and could only move to the
 recovery a scan. A former member's inbox row would still stay in its cell.
 
 The rest of K30 has no test. Revocations have no rate limit on purpose: only a live session's commits anything, and sign-ins bound those. Response times
-suggest a home, unless every reply is delayed to the longest route's time. The map's token is fixed. For K26, see [guesser-behind-a-proxy.md](guesser-behind-a-proxy.md).
+suggest a home, unless every reply is delayed to the longest route's time. The map's token is fixed. For K26, see [guesser-behind-a-proxy.md](bugs/guesser-behind-a-proxy.md).

@@ -4,7 +4,7 @@
 
 ## The load seeds (K37)
 
-Every change of the product changes which seeds fail. All but one of the 112 keep P1-P5 after [two](answer-queued-past-its-limit.md) [fixes](lost-packet-made-an-answer-late.md).
+Every change of the product changes which seeds fail. All but one of the 112 keep P1-P5 after [two](bugs/answer-queued-past-its-limit.md) [fixes](bugs/lost-packet-made-an-answer-late.md).
 
 | Check | Seeds | Cause | Test, expected to fail |
 |---|---|---|---|
@@ -57,10 +57,10 @@ waited 200-500 ms for a core, although some were idle. The `full` runs after the
 
 | Trace | Cause | Result |
 |---|---|---|
-| No first attempt for up to 8 s, or no hedge | The client suspected every satellite. | [Fixed](every-satellite-suspected.md) after the `full` runs |
-| On a silent satellite, until a ping timed out | Four other requests had all hedges. | [Fixed](write-waited-for-a-hedge.md). One run of K32 had this symptom |
-| `outcome_unknown` after 2.0-2.5 s; the most common | The write waited until its deadline. Its time in the socket, and that of its answer, exceeded the worker's estimate. | [Fixed](answer-waited-for-long-turns.md) for turns of up to about 400 ms |
-| A refusal after 2-7 s | A starved satellite read more slowly than its clients sent. | [Fixed](requests-waited-in-sockets.md) |
+| No first attempt for up to 8 s, or no hedge | The client suspected every satellite. | [Fixed](bugs/every-satellite-suspected.md) after the `full` runs |
+| On a silent satellite, until a ping timed out | Four other requests had all hedges. | [Fixed](bugs/write-waited-for-a-hedge.md). One run of K32 had this symptom |
+| `outcome_unknown` after 2.0-2.5 s; the most common | The write waited until its deadline. Its time in the socket, and that of its answer, exceeded the worker's estimate. | [Fixed](bugs/answer-waited-for-long-turns.md) for turns of up to about 400 ms |
+| A refusal after 2-7 s | A starved satellite read more slowly than its clients sent. | [Fixed](bugs/requests-waited-in-sockets.md) |
 | A hedge after 2 s | The satellite answered probes while it held the write, and then failed. | No satellite can answer that in time |
 
 Commit 8ea8d7f changes only where a call waits within its deadline, and ten host faults with it had no late write. So I do not think that it causes K32.
@@ -68,7 +68,7 @@ I ran no build without it, and no real hosts.
 
 The last three rows need a caller that has raised its timeout, as the load generator does. By default the client and the terminal answer after 1.8 s by their own timers.
 The checker stays as it is, because that answer could never be late (K36). Late feeds reach every user: a cell cannot refuse the posts that other cells accept.
-Two causes are fixed: [false reports of slow links](late-turns-passed-for-a-slow-link.md) and [starved fan-out](fan-out-starved-by-late-turns.md).
+Two causes are fixed: [false reports of slow links](bugs/late-turns-passed-for-a-slow-link.md) and [starved fan-out](bugs/fan-out-starved-by-late-turns.md).
 
 | Not built | Why |
 |---|---|
@@ -79,16 +79,16 @@ Two causes are fixed: [false reports of slow links](late-turns-passed-for-a-slow
 `satellites_on_one_saturated_core_keep_the_time_limits` is expected to fail. It takes minutes: `cargo test --release --workspace saturated_core -- --ignored`.
 
 Far requests that time out with no fault (K39) did not recur in them: `all_faults` and the second `busy_failover` had no unexpected error in 28 million operations.
-[A restart of the whole cluster](writes-during-a-cluster-restart.md) has its own entry.
+[A restart of the whole cluster](bugs/writes-during-a-cluster-restart.md) has its own entry.
 
 A later run of the unmodified `handoff_sweep.toml`, beside two builds and with 0.9 cores of steal, kept P1-P5 with no error in 16.3 million operations.
 It missed seven latency criteria: the p99 was 83 ms for local sends and 49 ms for feed loads.
 
 ## Runs on reserved cores
 
-`stale_owner.toml` broke P5 on the idle machine, through [a stall of the disk](shared-disk-stall.md). With that fix, it kept P1-P5 at scale 0.001 for 100 s on 8 cores.
+`stale_owner.toml` broke P5 on the idle machine, through [a stall of the disk](bugs/shared-disk-stall.md). With that fix, it kept P1-P5 at scale 0.001 for 100 s on 8 cores.
 It missed 12 criteria there, one by a stall of 5.4 s after a kill, which is undiagnosed. At its own scale, at 8c991fa and beside a tester's small clusters, **7 writes were late**,
-and 1,134 errors unexpected. The longest stall after an owner's fault was 3.4 s, against 1.4 s for 0.4.0 on a faster machine. Both are [diagnosed, and the late answers fixed](turns-outgrew-the-allowance.md).
+and 1,134 errors unexpected. The longest stall after an owner's fault was 3.4 s, against 1.4 s for 0.4.0 on a faster machine. Both are [diagnosed, and the late answers fixed](bugs/turns-outgrew-the-allowance.md).
 
 `saturation.toml` with two cores for the satellites kept P1-P5 on its own `full` profile, once before and once during these fixes. It had 4 and 6 unknown outcomes, which fails a criterion.
 On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to the one above, and has one figure for each run. Builds on the other cores made the speed vary.
@@ -97,17 +97,17 @@ On `dev`, cells hand off every 10 s, and it does not keep P5. Each row adds to t
 |---|---|---|---|
 | Before | 2; 0.004 | 12,826 | 0 |
 | | 1; 0.004 | 31,246 | 0 |
-| [Feed loads use their quota](feed-loads-shed-despite-quota.md) | 2; 0.004 | 6,933 | 32 |
-| [Larger reads](requests-waited-in-sockets.md) | 2; 0.004 | 1,250 | 14 |
-| [Earlier answers](answer-waited-for-long-turns.md), in two variants | 2; 0.004 | 146, 377, 110, 1,414, 1,707 | 19, 346, 170, 166, 16 |
+| [Feed loads use their quota](bugs/feed-loads-shed-despite-quota.md) | 2; 0.004 | 6,933 | 32 |
+| [Larger reads](bugs/requests-waited-in-sockets.md) | 2; 0.004 | 1,250 | 14 |
+| [Earlier answers](bugs/answer-waited-for-long-turns.md), in two variants | 2; 0.004 | 146, 377, 110, 1,414, 1,707 | 19, 346, 170, 166, 16 |
 | More handshakes; the last run without earlier answers | 2; 0.004 | 27, 2, 104 | 12, 6, 0 |
-| [No false slow links](late-turns-passed-for-a-slow-link.md) | 2; 0.004 | 4, 0, 3, 0, 0, 2, 3 | 0, 0, 12, 258, 6, 0, 0 |
+| [No false slow links](bugs/late-turns-passed-for-a-slow-link.md) | 2; 0.004 | 4, 0, 3, 0, 0, 2, 3 | 0, 0, 12, 258, 6, 0, 0 |
 | | 2; 0.0055 | 2,706, 10,997 | 808, 55 |
 | Not kept: notices wait 3 s for their cell | 2; 0.004 and 0.0055 | 0, 89 | 0, 264 |
-| [Fan-out keeps its batch](fan-out-starved-by-late-turns.md) | 2; 0.004 and 0.0055 | 35, 417 | 0, 0 |
+| [Fan-out keeps its batch](bugs/fan-out-starved-by-late-turns.md) | 2; 0.004 and 0.0055 | 35, 417 | 0, 0 |
 | | 1; 0.004 | 3,868 | 0 |
 | c60d656; both kinds together | 1; 0.004 | 10,681, 14,046 | |
-| Beside those, with allowances for [long turns](turns-outgrew-the-allowance.md) and [a lost packet](lost-packet-made-an-answer-late.md) | 1; 0.004 | 272, 6,789 | 0, 0 |
+| Beside those, with allowances for [long turns](bugs/turns-outgrew-the-allowance.md) and [a lost packet](bugs/lost-packet-made-an-answer-late.md) | 1; 0.004 | 272, 6,789 | 0, 0 |
 
 With two cores, errors now end within 5 s of the load at scale 0.004, but not at 0.0055. One core cannot carry even the normal load.
 Most late writes of the last traces were sent 0.8-2 s after their start, as a hedge or probably after a handshake with a starved successor. That remains open.

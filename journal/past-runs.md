@@ -529,4 +529,4 @@ In `gateway_peak.toml` at scale 0.07 on 13 hosts, the busiest host really loses 
 |---|--:|--:|--:|--:|--:|
 | Two runs | 1,201, 1,522 | 1,687, 1,539 | 0, 0 | **575, 42** | 916, 1,153 |
 
-Those violations are [partly diagnosed](write-waited-for-a-hedge.md). Three runs without the [last fix](host-failover.md) had none, but stalled for 8.2 s.
+Those violations are [partly diagnosed](bugs/write-waited-for-a-hedge.md). Three runs without the [last fix](host-failover.md) had none, but stalled for 8.2 s.

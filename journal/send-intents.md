@@ -1,6 +1,6 @@
 # One commit on the path of a send
 
-Version 0.5.0 [returned to two commits](open-intent-failed-a-list.md).
+Version 0.5.0 [returned to two commits](bugs/open-intent-failed-a-list.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # An event stream stopped at 4.5 MB a second
 
-Found by a test of [the fix for busy conversations](busy-conversation-delayed-a-stream.md).
+Found by a test of [the fix for busy conversations](bugs/busy-conversation-delayed-a-stream.md).
 
 **Symptom.** With 800 texts of 16 KiB a second in a far group, a member's stream fell 20 s behind in 12 s.
 

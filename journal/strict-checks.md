@@ -15,7 +15,7 @@
 | Schemathesis excused any refusal of a name, and gave every post a new key. | Two named rules, and only the key of a deleted post |
 | Two isolation tests on real processes lost their `failover_count` assertions, and retry after 503. | `large_reads_and_requests_cause_no_retry_and_no_failover_for_another_account` asserts that counter too, at 90 and at 22 MB a second, in simulated time. It lacks the HTTP layer. The two tests still retry: on a real clock, any pause of 600 ms is a correct failover. |
 | A throttle or a shortage of CPU time excused every retry signal. | A post or profile change must succeed in a cell that the impaired satellite has not held for 2 s. Other requests may need any cell, and stay excused. |
-| The injector kept its own list of rejoining voters, and waited longer than `status`. | It waits only while the holder lists the voter. That showed [a gap in the list](healthy-before-a-voter-rejoined.md). Without any wait, `group_fails_over_before_a_restarted_voter_has_rejoined` is expected to fail: the voter may have an old disk, and then only the failed holder has the last write. |
+| The injector kept its own list of rejoining voters, and waited longer than `status`. | It waits only while the holder lists the voter. That showed [a gap in the list](bugs/healthy-before-a-voter-rejoined.md). Without any wait, `group_fails_over_before_a_restarted_voter_has_rejoined` is expected to fail: the voter may have an old disk, and then only the failed holder has the last write. |
 | The simulator only counted the copies of an archive entry. | They are on exactly the holders of its shard, and on the spare that the cell uses. |
 | `backlog_of_long_posts_*` permitted 24 MiB. | 8 MiB, with its first workload too |
 | `messages_become_tombstones_*` had 11 s. | 10 s |

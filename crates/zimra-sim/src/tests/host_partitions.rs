@@ -16,7 +16,7 @@ use crate::scenario::run_scenario;
 use crate::simulation::{Simulation, run_simulation};
 
 const SEED_COUNT: u64 = 10;
-/// A `RevokeSession` gets `outcome_unknown` in it. See journal/partition-between-two-hosts.md.
+/// A `RevokeSession` gets `outcome_unknown` in it. See journal/bugs/partition-between-two-hosts.md.
 const REVOCATION_SEED: u64 = 7;
 const PARTITION_START: Duration = Duration::from_secs(6);
 const PARTITION_DURATION: Duration = Duration::from_secs(25);

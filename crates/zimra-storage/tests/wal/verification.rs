@@ -82,7 +82,7 @@ fn start_up_after_a_synced_batch_needs_no_free_space() {
     assert!(Snapshot::take(directory.path()) == files);
 }
 
-/// journal/archive-filled-its-disk.md explains why the last batch must be written again.
+/// journal/bugs/archive-filled-its-disk.md explains why the last batch must be written again.
 #[test]
 #[should_panic(expected = "start-up needs free space")]
 fn start_up_after_a_crash_during_a_batch_needs_no_free_space() {

@@ -115,7 +115,7 @@ fn writes_of_a_member_in_another_cell_do_not_grow_a_full_tail() {
     assert_eq!(errors, [Some(ErrorCode::Overloaded); 2]);
 }
 
-/// See journal/unbounded-tail.md.
+/// See journal/bugs/unbounded-tail.md.
 #[test]
 #[should_panic(expected = "the tail grows")]
 fn events_from_another_cell_do_not_grow_a_full_tail() {

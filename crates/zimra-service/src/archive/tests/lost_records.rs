@@ -515,7 +515,7 @@ fn text_of_a_partition_that_a_recovery_lost_whole_leaves_the_holders() {
     }
 }
 
-/// See journal/lost-batches-kept-their-text.md.
+/// See journal/bugs/lost-batches-kept-their-text.md.
 #[test]
 fn text_of_a_batch_abandoned_by_0_4_0_leaves_the_holders() {
     let cluster = create_cluster();
