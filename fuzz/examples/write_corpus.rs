@@ -12,6 +12,15 @@ use zimra_social::CellState;
 
 /// Long enough for a handoff of each cell.
 const HANDOFF_DURATION: Duration = Duration::from_secs(12);
+/// An export's cursor, a key, an id, a content type, a recovery code and a report's id.
+const TEXT_SEEDS: [&str; 6] = [
+    "AwU",
+    "018f3c5e-7a10-7000-8000-000000000001",
+    "AAAAAAAAAAAAAAAAAAAAAA",
+    "audio/ogg; codecs=opus",
+    "0123-4567-89ab-cdef-0123-4567-89AB-CDEF",
+    "1f-7",
+];
 
 fn main() {
     let mut cluster = Cluster::start();
@@ -37,6 +46,7 @@ fn main() {
         [vec![satellite.0 as u8], segment].concat()
     });
     write_seeds("log", segments);
+    write_seeds("text", TEXT_SEEDS.iter());
 }
 
 /// A chunk's log record is a version, a variant number and the chunk.
