@@ -77,7 +77,7 @@ fn check_fixture(archive: &Path) {
                 if recounted_rows != json!([]) {
                     expected["since_cursor"] = refresh["since_cursor"].clone();
                 }
-            } else if expected.get("unread_count").is_some() {
+            } else if expected.get("members").is_some() {
                 recount_row(&mut expected, responses_by_path);
             }
             assert_includes(&actual, &expected, path);
@@ -99,10 +99,13 @@ fn check_fixture(archive: &Path) {
     }
 }
 
-/// Checks that the stored block hides the reply of `blocker`, which versions up to 0.5.0 showed, and ends it.
+/// Checks that the stored block hides the reply of `blocker`. Ends it for the recordings of versions up to 0.5.0, which show that reply.
 fn end_block(blocker: &User, member: &User, responses_by_path: &BTreeMap<String, Value>) {
     let path = responses_by_path.keys().find(|path| path.ends_with("/replies")).unwrap();
     assert_eq!(member.get(path)["items"], json!([]));
+    if responses_by_path[path]["items"] == json!([]) {
+        return;
+    }
     let member_id = get_text(&responses_by_path["/v1/accounts/me"], "account_id");
     blocker.expect_success("DELETE", &format!("/v1/blocks/{member_id}"), "", Value::Null);
     wait_until("the block has ended", || member.get(path)["items"] != json!([]));
@@ -144,7 +147,7 @@ fn write_fixture() {
     create_cluster(&environment);
     let server = environment.start_cluster("");
     let dhaka = environment.start_terminal(DHAKA);
-    let (users, replies_path) = write_sample_data(&server, &dhaka);
+    let (users, shared_paths) = write_sample_data(&server, &dhaka);
     // A name that changes just before the stop makes `since` repeat its peer's row after the start.
     users[0].expect_success("PATCH", "/v1/accounts/me", "", json!({"display_name": "ሰላም"}));
     wait_until("posts and messages are archived", || {
@@ -156,7 +159,7 @@ fn write_fixture() {
     wait_until("the cell has new replicas", || get_lease_number() >= lease_number + 3);
     users[2].expect_success("PATCH", "/v1/accounts/me", "", json!({"bio": "A test account"}));
 
-    let recordings = users.each_ref().map(|user| record_responses(user, &replies_path));
+    let recordings = users.each_ref().map(|user| record_responses(user, &shared_paths));
     fs::write(environment.get_path("recordings.json"), json!(recordings).to_string()).unwrap();
     server.stop(Signal::TERM);
     run_tar(
@@ -166,8 +169,8 @@ fn write_fixture() {
     );
 }
 
-/// Returns the accounts, and the path of a post's replies.
-fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], String) {
+/// Returns the accounts, and the paths of a post's replies and of a file.
+fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], [String; 2]) {
     let users = [(lagos, "author"), (dhaka, "follower"), (lagos, "member")]
         .map(|(terminal, handle)| User::sign_up(terminal, handle));
     let [author, follower, member] = &users;
@@ -183,6 +186,14 @@ fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], String) {
     wait_for_post(follower, &get_text(&posts[RECORD_COUNT - 1], "text"));
     follower.post("/v1/posts", "reply", json!({"text": "reply", "reply_to": posts[0]["post_id"]}));
     author.expect_success("DELETE", &get_post_path(1), "", Value::Null);
+    follower.expect_success("PUT", &format!("{}/like", get_post_path(0)), "", Value::Null);
+    let file =
+        author.post("/v1/media?purpose=post&content_type=image/png", "file", json!("content"));
+    author.post("/v1/posts", "photo", json!({"attachments": [{"media_id": file["media_id"]}]}));
+    member.post("/v1/posts", "repost", json!({"repost_of": posts[2]["post_id"]}));
+    member.post("/v1/reports", "report", json!({"post_id": posts[3]["post_id"], "reason": "spam"}));
+    let settings = json!({"conversations_from": "everyone"});
+    member.expect_success("PATCH", "/v1/accounts/me/settings", "", settings);
     for body in [
         json!({"member_ids": [follower.account_id]}),
         json!({"member_ids": [follower.account_id, member.account_id], "title": "group"}),
@@ -194,6 +205,13 @@ fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], String) {
             write_record(&users[index % 2], &format!("{path}/messages"), index);
         }
         author.expect_success("DELETE", &format!("{path}/messages/3"), "", Value::Null);
+        let message_path = format!("{path}/messages/5");
+        author.expect_success("PATCH", &message_path, "edit", json!({"text": "edited"}));
+        let reaction = json!({"emoji": "👍"});
+        follower.expect_success("PUT", &format!("{message_path}/reaction"), "reaction", reaction);
+        let position =
+            json!({"conversation_id": conversation["conversation_id"], "read_sequence": 5});
+        follower.expect_success("PUT", "/v1/positions", "", json!({"items": [position]}));
         author.expect_success(
             "PUT",
             &format!("{path}/read"),
@@ -201,7 +219,14 @@ fn write_sample_data(lagos: &Server, dhaka: &Server) -> ([User; 3], String) {
             json!({"sequence": RECORD_COUNT}),
         );
     }
-    (users, format!("{}/replies", get_post_path(0)))
+    // The file's content is a JSON string, so it is recorded like any other response.
+    (
+        users,
+        [
+            format!("{}/replies", get_post_path(0)),
+            format!("/v1/media/{}", get_text(&file, "media_id")),
+        ],
+    )
 }
 
 fn write_record(user: &User, path: &str, index: usize) -> Value {
@@ -215,7 +240,7 @@ fn wait_for_post(reader: &User, text: &str) {
     });
 }
 
-fn record_responses(user: &User, replies_path: &str) -> Recording {
+fn record_responses(user: &User, shared_paths: &[String]) -> Recording {
     let mut paths = Vec::from(
         [
             "/v1/accounts/me",
@@ -226,10 +251,14 @@ fn record_responses(user: &User, replies_path: &str) -> Recording {
             "/v1/blocks",
             "/v1/feed?limit=100",
             "/v1/conversations",
-            replies_path,
+            "/v1/accounts/me/settings",
+            "/v1/followers",
+            "/v1/likes",
+            "/v1/notifications",
         ]
         .map(str::to_owned),
     );
+    paths.extend_from_slice(shared_paths);
     for conversation in user.get("/v1/conversations")["items"].as_array().unwrap() {
         let path = format!("/v1/conversations/{}", get_text(conversation, "conversation_id"));
         paths.extend([format!("{path}/messages?after=0&limit=200"), path]);
