@@ -100,6 +100,7 @@ impl Display for Reply {
             Self::Done
             | Self::Unanswered
             | Self::Malformed
+            | Self::CaughtUpEvent
             | Self::File(_)
             | Self::FileContent(_) => write!(formatter, "{self:?}"),
         }

@@ -11,7 +11,7 @@
 //! Leases and the sequence numbers of unacknowledged writes are known only from several accounts'
 //! replies. [`PartialFindings`] carries them to the final merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 
@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey};
 
 use crate::checks::{Leases, Timing, UnacknowledgedEntry};
-use crate::{Call, CheckOptions, Content, Findings, Record, Relation, StreamKey, ViolationKind};
+use crate::{
+    Call, CheckOptions, Content, Findings, Record, Relation, Reply, StreamKey, ViolationKind,
+};
 
 /// An assignment of all accounts to this many partitions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,11 +103,12 @@ impl Record {
         }
     }
 
-    /// Returns the stream that this record imports, appends to or deletes from.
+    /// Returns the stream that this record imports, opens, appends to or deletes from.
     pub fn get_written_stream(&self) -> Option<StreamKey> {
         match self {
             Self::Operation(operation) => match operation.call {
                 Call::Append { stream, .. } | Call::Delete { stream, .. } => Some(stream),
+                Call::OpenDirect(conversation) => Some(StreamKey::Conversation(conversation)),
                 _ => None,
             },
             Self::ImportedStream { stream, .. } => Some(*stream),
@@ -119,9 +122,12 @@ impl Record {
         match self {
             Self::Operation(operation) => {
                 operation.visit_entries(|stream, _| visit(stream));
+                if let Reply::GapEvent { conversation, .. } = operation.reply {
+                    visit(StreamKey::Conversation(conversation));
+                }
                 visit(match operation.call {
                     Call::Append { stream, .. } | Call::Delete { stream, .. } => stream,
-                    Call::ListMessages { conversation, .. } => {
+                    Call::ListMessages { conversation, .. } | Call::OpenDirect(conversation) => {
                         StreamKey::Conversation(conversation)
                     }
                     Call::ListPosts { author, .. } | Call::SetRelation { target: author, .. } => {
@@ -162,6 +168,7 @@ impl PartialFindings {
     /// stream's writes counts once for each partition that required the stream.
     pub fn finish(mut self, options: CheckOptions) -> Findings {
         self.check_unacknowledged_entries();
+        self.check_erased_edits();
         self.leases.check_stale_writes(Timing(options), &mut self.findings);
         self.findings
     }
@@ -169,7 +176,10 @@ impl PartialFindings {
     fn check_unacknowledged_entries(&mut self) {
         let violations = &mut self.findings.violations;
         let (mut contents, mut entry_counts) = (BTreeMap::new(), BTreeMap::new());
-        for &UnacknowledgedEntry { stream, entry, write_count } in &self.unacknowledged_entries {
+        let entries = self.unacknowledged_entries.iter();
+        for &UnacknowledgedEntry { stream, entry, write_count, .. } in
+            entries.filter(|it| it.entry.content != Content::Deleted)
+        {
             match (contents.insert((stream, entry.sequence), entry.content), entry.content) {
                 (Some(other), content) if other != content => {
                     let description = format_args!("{stream} returned {entry}, but it was {other}");
@@ -185,6 +195,31 @@ impl PartialFindings {
                     }
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Checks that each tombstone that no deletion names can be another unacknowledged edit.
+    fn check_erased_edits(&mut self) {
+        let mut streams = BTreeMap::<_, Vec<_>>::new();
+        for entry in &self.unacknowledged_entries {
+            streams.entry(entry.stream).or_default().push(entry);
+        }
+        for (stream, entries) in streams {
+            let (edits, others): (Vec<_>, Vec<_>) = entries.iter().partition(|it| it.is_erasable);
+            let get_sequence = |it: &&UnacknowledgedEntry| it.entry.sequence;
+            let [edit_sequences, other_sequences] =
+                [&edits, &others].map(|it: &Vec<&UnacknowledgedEntry>| {
+                    BTreeSet::from_iter(it.iter().map(get_sequence))
+                });
+            for tombstone in edits.iter().filter(|it| it.entry.content == Content::Deleted) {
+                let UnacknowledgedEntry { entry, write_count, .. } = tombstone;
+                if other_sequences.contains(&entry.sequence) || edit_sequences.len() > *write_count
+                {
+                    let description =
+                        format_args!("{stream} returned {entry}, but no client deleted it");
+                    self.findings.violations.push(ViolationKind::LostWrite, &[], description);
+                }
             }
         }
     }

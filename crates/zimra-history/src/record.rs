@@ -167,6 +167,10 @@ pub enum Call {
     ReadFile { owner: AccountKey, file: Fingerprint },
     /// Deletes a file of the account.
     DeleteFile(Fingerprint),
+    /// Declares the `backlog_limit` of the connection that delivers the device's next events.
+    SetBacklogLimit(Option<u32>),
+    /// Creates a direct conversation, unless the account's list has it.
+    OpenDirect(ConversationKey),
 }
 
 impl Call {
@@ -182,6 +186,7 @@ impl Call {
                 | Self::OtherWrite
                 | Self::DeclareFile { .. }
                 | Self::DeleteFile(_)
+                | Self::OpenDirect(_)
         )
     }
 }
@@ -227,6 +232,8 @@ pub enum Reply {
     File(Fingerprint),
     /// Bytes of a file, with their SHA-256 hash if they are all.
     FileContent(Option<Fingerprint>),
+    /// The event stream has caught up, which ends its `backlog_limit`.
+    CaughtUpEvent,
 }
 
 impl Reply {

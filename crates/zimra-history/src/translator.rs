@@ -69,6 +69,9 @@ impl Translator {
 
     /// Translates an event to the reply of a [`Call::ReceiveEvent`].
     pub fn translate_event(&self, event: &EventBody) -> Reply {
+        if matches!(event, EventBody::CaughtUp) {
+            return Reply::CaughtUpEvent;
+        }
         let Some(conversation_id) = event.get_conversation_id() else { return Reply::Done };
         let Some(conversation) = self.cipher.decrypt_conversation(conversation_id) else {
             return Reply::Malformed;
@@ -230,6 +233,11 @@ impl Translator {
                 conversation: self.cipher.decrypt_invite(token)?.0,
                 member: account,
             },
+            ConversationRequest::CreateConversation { ref member_ids, title: None } => {
+                let &[peer_id] = member_ids.as_slice() else { return None };
+                let peer = self.cipher.decrypt_account(peer_id)?;
+                Call::OpenDirect(ConversationKey::from_pair(account, peer))
+            }
             ConversationRequest::CreateConversation { .. }
             | ConversationRequest::CreateInvite { .. }
             | ConversationRequest::RevokeInvite { .. }

@@ -6,9 +6,10 @@ use super::{AccountHistory, Relations, Streams};
 use crate::{AppendKind, Call, Content, Operation, Reply, StreamKey, ViolationKind, Violations};
 
 /// Returns whether a block may hide `conversation` from `list`: the account may be blocking its
-/// initiator, and has neither sent to it nor marked it read before.
+/// initiator, which is not the account itself, and has neither sent to it nor marked it read before.
 pub(super) fn may_hide_request(
     history: &AccountHistory,
+    streams: &Streams,
     relations: &Relations,
     conversation: ConversationKey,
     list: &Operation,
@@ -16,12 +17,17 @@ pub(super) fn may_hide_request(
     let (stream, timing) = (StreamKey::Conversation(conversation), history.own_timing);
     let pair =
         [history.account, conversation.find_peer(history.account).unwrap_or(stream.get_owner())];
-    let is_acceptance = |it: &Operation| match (it.call, &it.reply) {
+    let activates_row = |it: &Operation| match (it.call, &it.reply) {
         (Call::Append { stream: target, kind, .. }, Reply::Appended { .. }) => {
             target == stream && matches!(kind, AppendKind::Plain | AppendKind::Queued(_))
         }
         (Call::MarkRead { conversation: target, sequence: 1.. }, Reply::Done) => {
             target == conversation
+        }
+        // The account is the initiator unless the peer may have come first.
+        (Call::OpenDirect(target), Reply::Done) if target == conversation => {
+            let peer_time = streams.get(stream).find_initiation_time(pair[1]);
+            peer_time.is_none_or(|time| history.global_timing.is_before(it.end, time))
         }
         _ => false,
     };
@@ -29,7 +35,7 @@ pub(super) fn may_hide_request(
         && !history
             .operations
             .iter()
-            .any(|it| timing.is_before(it.end, list.start) && is_acceptance(it))
+            .any(|it| timing.is_before(it.end, list.start) && activates_row(it))
 }
 
 /// The other checks expect nothing of the posts of an account with which the reader has ever had a block.

@@ -30,6 +30,8 @@ struct Subscription<'a> {
     last_events: FxHashMap<ConversationKey, (u64, &'a Operation)>,
     /// The last sequence number of each conversation that was reported as omitted.
     last_omissions: FxHashMap<ConversationKey, u64>,
+    /// The `backlog_limit` of the current connection, until it has caught up.
+    backlog_limit: Option<u32>,
 }
 
 impl Subscription<'_> {
@@ -67,6 +69,7 @@ pub(super) fn check_delivery(
                     last_resumption: None,
                     last_events,
                     last_omissions,
+                    backlog_limit: None,
                 };
                 subscriptions.insert(operation.device, subscription);
             }
@@ -83,11 +86,14 @@ pub(super) fn check_delivery(
             }
             (_, &Reply::GapEvent { conversation, after, before }) => {
                 if let Some(subscription) = subscriptions.get_mut(&operation.device) {
-                    check.check_predecessor(subscription, conversation, after, operation, findings);
-                    let last_omission =
-                        subscription.last_omissions.entry(conversation).or_default();
-                    *last_omission = before.saturating_sub(1).max(*last_omission);
+                    check.check_gap(subscription, conversation, after, before, operation, findings);
                 }
+            }
+            (Call::SetBacklogLimit(limit), _) => {
+                subscriptions.entry(operation.device).and_modify(|it| it.backlog_limit = limit);
+            }
+            (_, Reply::CaughtUpEvent) => {
+                subscriptions.entry(operation.device).and_modify(|it| it.backlog_limit = None);
             }
             (Call::Unsubscribe, _) => {
                 let Some(subscription) = subscriptions.remove(&operation.device) else { continue };
@@ -170,6 +176,62 @@ impl DeliveryCheck<'_> {
             });
         }
         subscription.last_events.insert(conversation, (sequence, event));
+    }
+
+    /// Checks that `backlog_limit` permits the omission of the entries between `after` and `before`.
+    fn check_gap(
+        &self,
+        subscription: &mut Subscription<'_>,
+        conversation: ConversationKey,
+        after: u64,
+        before: u64,
+        event: &Operation,
+        findings: &mut Findings,
+    ) {
+        self.check_predecessor(subscription, conversation, after, event, findings);
+        let last_omission = before.saturating_sub(1);
+        let reason = match subscription.backlog_limit {
+            None => "it has no backlog_limit, or has caught up",
+            Some(_) if last_omission <= after => "that range is empty",
+            Some(limit)
+                if !self.may_exist(
+                    conversation,
+                    last_omission.saturating_add(limit.into()),
+                    event,
+                ) =>
+            {
+                "fewer than backlog_limit entries follow them"
+            }
+            Some(_) => {
+                let known = subscription.last_omissions.entry(conversation).or_default();
+                *known = last_omission.max(*known);
+                return;
+            }
+        };
+        let key = StreamKey::Conversation(conversation);
+        let description = format_args!(
+            "a stream omitted the entries of {key} between #{after} and #{before}, but {reason}"
+        );
+        findings.violations.push(ViolationKind::DeliveryGap, &[event], description);
+    }
+
+    /// Returns whether `conversation` may have had the entry `sequence` when `event` arrived.
+    fn may_exist(&self, conversation: ConversationKey, sequence: u64, event: &Operation) -> bool {
+        let (key, history) = (StreamKey::Conversation(conversation), self.history);
+        let stream = self.streams.get(key);
+        // A group also numbers its changes, which only reads reveal.
+        let exceeds_writes = matches!(conversation, ConversationKey::Direct(..))
+            && sequence > stream.count_possible_entries() as u64;
+        let is_sent_later = (stream.find_last_entry(sequence))
+            .is_some_and(|it| history.global_timing.is_before(event.end, it.sent_at));
+        let ends_earlier = |list: &Operation| {
+            matches!(&list.reply, Reply::Conversations { rows, .. }
+                if history.own_timing.is_before(event.end, list.start)
+                    && rows.iter().any(|it| it.conversation == conversation && it.last_sequence < sequence))
+        };
+        let is_absent_later = self.relations.has_full_view(event.account, key)
+            && history.operations.iter().any(ends_earlier);
+        !(exceeds_writes || is_sent_later || is_absent_later)
     }
 
     /// Returns the entry `sequence`, if it was sent after the stream had opened.

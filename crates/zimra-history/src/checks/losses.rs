@@ -92,7 +92,7 @@ pub(super) fn find_lost_deliveries(
                 Some(row) => row.last_sequence,
                 None if is_first_page
                     && !has_more
-                    && !may_hide_request(history, relations, conversation, list) =>
+                    && !may_hide_request(history, streams, relations, conversation, list) =>
                 {
                     0
                 }

@@ -234,7 +234,7 @@ impl<'a> Knowledge<'a> {
         for (stream, (_, source)) in &self.last_sequences {
             if let StreamKey::Conversation(conversation) = *stream
                 && rows.iter().all(|row| row.conversation != conversation)
-                && !may_hide_request(self.history, self.relations, conversation, read)
+                && !may_hide_request(self.history, self.streams, self.relations, conversation, read)
             {
                 let description = format_args!("the conversation list lacks {stream}");
                 report_regression(source, read, description, violations);

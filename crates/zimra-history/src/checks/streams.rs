@@ -4,7 +4,7 @@
 //! number must then match a write with the same digest that has no number yet. Identical texts and
 //! digest collisions are therefore not mistaken for duplicates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -57,8 +57,11 @@ impl StoredEntry {
 pub(crate) struct UnacknowledgedEntry {
     pub(crate) stream: StreamKey,
     pub(crate) entry: Entry,
-    /// The writes with the entry's text that were neither acknowledged nor refused.
+    /// The writes that were neither acknowledged nor refused, and have the entry's text. For a
+    /// tombstone, those that edit a message with a deletion.
     pub(crate) write_count: usize,
+    /// Whether it is an edit of a message with a deletion, or a tombstone that must be one.
+    pub(crate) is_erasable: bool,
 }
 
 #[derive(Default)]
@@ -71,8 +74,12 @@ pub(super) struct Stream {
     entries: BTreeMap<u64, StoredEntry>,
     /// The start of the first request to delete each sequence number that was not refused.
     deletions: BTreeMap<u64, Timestamp>,
-    /// Whether a deletion may have erased an edit whose sequence number no client was told.
-    has_unnumbered_erasure: bool,
+    /// The caller and the start of each [`Call::OpenDirect`] that was not refused.
+    openings: Vec<(AccountKey, Timestamp)>,
+    /// The target of each unacknowledged edit that a deletion may have erased.
+    erasable_edit_targets: Vec<u64>,
+    /// The tombstones that only those edits can explain. `check_erased_edits` matches the two.
+    erased_edit_sequences: BTreeSet<u64>,
 }
 
 static EMPTY_STREAM: Stream = Stream {
@@ -81,7 +88,9 @@ static EMPTY_STREAM: Stream = Stream {
     writes: Vec::new(),
     entries: BTreeMap::new(),
     deletions: BTreeMap::new(),
-    has_unnumbered_erasure: false,
+    openings: Vec::new(),
+    erasable_edit_targets: Vec::new(),
+    erased_edit_sequences: BTreeSet::new(),
 };
 
 #[derive(Default)]
@@ -109,6 +118,7 @@ impl Streams {
                 (stream.imported, stream.is_import_read) = (other.imported, other.is_import_read);
             }
             stream.writes.extend(other.writes);
+            stream.openings.extend(other.openings);
             for (sequence, requested_at) in other.deletions {
                 stream.add_deletion(sequence, requested_at);
             }
@@ -128,9 +138,22 @@ impl Streams {
         let mut entries = Vec::new();
         for (&key, stream) in &self.0 {
             let stored = stream.entries.iter().filter(|(_, it)| it.acknowledged_at.is_none());
-            entries.extend(stored.map(|(&sequence, &StoredEntry { content, .. })| {
-                let write_count = stream.count_unacknowledged_writes(content);
-                UnacknowledgedEntry { stream: key, entry: Entry { sequence, content }, write_count }
+            entries.extend(stored.map(|(&sequence, &StoredEntry { content, kind, .. })| {
+                UnacknowledgedEntry {
+                    stream: key,
+                    entry: Entry { sequence, content },
+                    write_count: stream.count_unacknowledged_writes(content),
+                    is_erasable: matches!(kind, AppendKind::Edit(target)
+                        if stream.deletions.contains_key(&target)),
+                }
+            }));
+            entries.extend(stream.erased_edit_sequences.iter().map(|&sequence| {
+                UnacknowledgedEntry {
+                    stream: key,
+                    entry: Entry { sequence, content: Content::Deleted },
+                    write_count: stream.erasable_edit_targets.len(),
+                    is_erasable: true,
+                }
             }));
         }
         entries
@@ -164,6 +187,10 @@ impl Streams {
             }
             Call::Delete { stream, sequence } if !operation.reply.is_refusal() => {
                 self.0.entry(stream).or_default().add_deletion(sequence, operation.start);
+            }
+            Call::OpenDirect(conversation) if !operation.reply.is_refusal() => {
+                let stream = self.0.entry(StreamKey::Conversation(conversation)).or_default();
+                stream.openings.push((operation.account, operation.start));
             }
             _ => {}
         }
@@ -244,6 +271,19 @@ impl Stream {
         self.entries.get(&sequence)
     }
 
+    /// Returns the known entry with the highest number up to `sequence`.
+    pub(super) fn find_last_entry(&self, sequence: u64) -> Option<&StoredEntry> {
+        self.entries.range(..=sequence).next_back().map(|(_, entry)| entry)
+    }
+
+    /// Returns the time from which `account` may have opened the conversation, or sent to it.
+    pub(super) fn find_initiation_time(&self, account: AccountKey) -> Option<Timestamp> {
+        let writes = self.writes.iter().filter(|it| !it.is_refused);
+        let calls = writes.map(|it| (it.writer, it.sent_at)).chain(self.openings.iter().copied());
+        let times = calls.filter(|(caller, _)| *caller == account).map(|(_, time)| time);
+        times.chain(self.imported.first().map(|_| Timestamp(0))).min()
+    }
+
     /// Returns the time from which the entry numbered `sequence` may be deleted.
     pub(super) fn get_deletion_time(&self, sequence: u64) -> Option<Timestamp> {
         self.deletions.get(&sequence).copied()
@@ -271,7 +311,7 @@ impl Stream {
             let AppendKind::Edit(target) = write.kind else { continue };
             match (self.get_deletion_time(target), write.sequence) {
                 (Some(time), Some(sequence)) => _ = self.deletions.insert(sequence, time),
-                (Some(_), None) => self.has_unnumbered_erasure = true,
+                (Some(_), None) => self.erasable_edit_targets.push(target),
                 (None, _) => {}
             }
         }
@@ -345,12 +385,8 @@ impl Stream {
             return true;
         }
         if entry.content == Content::Deleted {
-            let is_unnumbered = || {
-                self.get_imported(entry.sequence).is_none()
-                    && self.get_entry(entry.sequence).is_none_or(|it| it.acknowledged_at.is_none())
-            };
             return self.get_deletion_time(entry.sequence).is_some()
-                || (self.has_unnumbered_erasure && is_unnumbered());
+                || self.erased_edit_sequences.contains(&entry.sequence);
         }
         match (self.get_imported(entry.sequence), self.get_entry(entry.sequence)) {
             (Some(content), _) if content == entry.content => {
@@ -368,12 +404,23 @@ impl Stream {
         if self.observe_known_entry(entry, read) {
             Ok(())
         } else if entry.content == Content::Deleted {
-            Err((ViolationKind::LostWrite, "no client deleted it".into()))
+            self.store_erased_edit(entry.sequence)
         } else if let Some(contradiction) = self.find_conflict(entry) {
             Err(contradiction)
         } else {
             self.store_unacknowledged_entry(entry, read)
         }
+    }
+
+    fn store_erased_edit(&mut self, sequence: u64) -> Result<(), Contradiction> {
+        let may_be_edit = self.erasable_edit_targets.iter().any(|&target| target < sequence)
+            && self.get_imported(sequence).is_none()
+            && self.get_entry(sequence).is_none_or(|it| it.acknowledged_at.is_none());
+        if !may_be_edit {
+            return Err((ViolationKind::LostWrite, "no client deleted it".into()));
+        }
+        self.erased_edit_sequences.insert(sequence);
+        Ok(())
     }
 
     fn get_imported(&self, sequence: u64) -> Option<Content> {

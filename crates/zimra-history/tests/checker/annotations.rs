@@ -1,19 +1,27 @@
-//! Edits, shared positions, and event streams that omit records.
+//! Edits and shared positions.
 
-use zimra_history::ViolationKind::{BackwardRead, DeliveryGap, LostWrite, UnreadOwnWrite};
-use zimra_history::{AppendKind, Call, Content, ConversationRow, Entry, Reply};
+use zimra_history::ViolationKind::{BackwardRead, LostWrite, UnreadOwnWrite};
+use zimra_history::{AppendKind, Call, Content, ConversationRow, Entry, Reply, ViolationKind};
+use zimra_protocol::AccountKey;
 use zimra_protocol::api::{MessageRange, PeerPositions};
 
 use crate::builder::*;
+
+/// Returns an edit of message 1, with text 3.
+fn create_edit() -> Call {
+    let (key, digest) = (create_fingerprint(3), create_digest(3));
+    Call::Append { stream: MESSAGES, key, digest, kind: AppendKind::Edit(1), attachment: None }
+}
 
 /// Returns a history with the messages 1 and 2, and the edit 3 of the first.
 fn create_edited_history() -> History {
     let mut history = History::default();
     (1..=2).for_each(|text| _ = history.append_text(ALICE, MESSAGES, text, text.into()));
-    let (key, digest) = (create_fingerprint(3), create_digest(3));
-    let edit =
-        Call::Append { stream: MESSAGES, key, digest, kind: AppendKind::Edit(1), attachment: None };
-    history.push(ALICE, edit, Reply::Appended { entry: create_entry(3, 3), receipt: None });
+    history.push(
+        ALICE,
+        create_edit(),
+        Reply::Appended { entry: create_entry(3, 3), receipt: None },
+    );
     history
 }
 
@@ -35,6 +43,46 @@ fn edit_is_deleted_exactly_with_its_message() {
         let call = Call::ListMessages { conversation: CONVERSATION, range: MessageRange::After(2) };
         history.push(ALICE, call, Reply::Messages { entries: vec![entry], has_more: false });
         history.assert_violations(expected);
+    }
+}
+
+/// Alice deletes message 1 after an edit of it (text 3) and a message (text 4) got no answer. Then each of
+/// `reads` returns one entry.
+#[track_caller]
+fn check_reads_after_unanswered_edit(reads: &[(AccountKey, Entry)], expected: &[ViolationKind]) {
+    let mut history = History::default();
+    (1..=2).for_each(|text| _ = history.append_text(ALICE, MESSAGES, text, text.into()));
+    history.push(ALICE, create_edit(), Reply::Unanswered);
+    history.push(ALICE, create_append(MESSAGES, 4, 4), Reply::Unanswered);
+    history.push(ALICE, Call::Delete { stream: MESSAGES, sequence: 1 }, Reply::Unanswered);
+    for &(reader, entry) in reads {
+        let range = MessageRange::After(entry.sequence - 1);
+        let call = Call::ListMessages { conversation: CONVERSATION, range };
+        history.push(reader, call, Reply::Messages { entries: vec![entry], has_more: true });
+    }
+    history.assert_violations(expected);
+}
+
+#[test]
+fn unanswered_edit_explains_only_its_own_tombstone() {
+    let create_tombstone = |sequence| Entry { sequence, content: Content::Deleted };
+    for (first, second, expected) in [
+        (create_tombstone(3), create_tombstone(3), &[][..]),
+        (create_entry(3, 3), create_tombstone(3), &[]),
+        (create_entry(3, 4), create_tombstone(4), &[]),
+        // One edit cannot have two numbers.
+        (create_tombstone(3), create_tombstone(4), &[LostWrite]),
+        (create_entry(3, 3), create_tombstone(4), &[LostWrite]),
+        // The message with text 4 is no edit.
+        (create_entry(3, 4), create_tombstone(3), &[LostWrite]),
+        (create_entry(3, 3), create_tombstone(2), &[LostWrite]),
+    ] {
+        for readers in [[ALICE, ALICE], [ALICE, BOB], [BOB, ALICE]] {
+            check_reads_after_unanswered_edit(
+                &[(readers[0], first), (readers[1], second)],
+                expected,
+            );
+        }
     }
 }
 
@@ -62,24 +110,6 @@ fn peer_positions_never_fall() {
         };
         let reply = Reply::Conversations { rows: vec![row], has_more: false };
         history.push(ALICE, Call::ListConversations { is_first_page: true }, reply);
-        history.assert_violations(expected);
-    }
-}
-
-#[test]
-fn stream_must_report_exactly_what_it_omits() {
-    for (after, before, expected) in
-        [(0, 4, &[][..]), (1, 4, &[DeliveryGap]), (0, 3, &[DeliveryGap])]
-    {
-        let (mut history, conversation) = (History::default(), CONVERSATION);
-        history.push(BOB, Call::Subscribe, Reply::Done);
-        (1..=4).for_each(|text| _ = history.append_text(ALICE, MESSAGES, text, text.into()));
-        history.push(BOB, Call::ReceiveEvent, Reply::GapEvent { conversation, after, before });
-        history.push(
-            BOB,
-            Call::ReceiveEvent,
-            Reply::MessageEvent { conversation, entry: create_entry(4, 4) },
-        );
         history.assert_violations(expected);
     }
 }

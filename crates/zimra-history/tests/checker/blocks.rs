@@ -58,9 +58,7 @@ fn list_lacks_only_an_unaccepted_conversation_during_a_block() {
     ] {
         let mut history = History::default();
         history.append_text(BOB, MESSAGES, 1, 1);
-        let call = Call::ListMessages { conversation: CONVERSATION, range: MessageRange::Newest };
-        let entries = vec![create_entry(1, 1)];
-        history.push(ALICE, call, Reply::Messages { entries, has_more: false });
+        read_first_message(&mut history);
         if is_accepted {
             history.push(
                 ALICE,
@@ -68,10 +66,41 @@ fn list_lacks_only_an_unaccepted_conversation_during_a_block() {
                 Reply::Done,
             );
         }
-        change_block(&mut history, [ALICE, BOB], values);
-        history.push(ALICE, Call::StartSettledReads, Reply::Done);
-        let reply = Reply::Conversations { rows: Vec::new(), has_more: false };
-        history.push(ALICE, Call::ListConversations { is_first_page: true }, reply);
+        block_and_list_nothing(&mut history, values);
         history.assert_violations(expected);
     }
+}
+
+#[test]
+fn block_hides_no_conversation_that_the_blocker_initiated() {
+    for (openers, expected) in [
+        (&[ALICE][..], &[LostDelivery, BackwardRead][..]),
+        (&[ALICE, BOB], &[LostDelivery, BackwardRead]),
+        (&[BOB, ALICE], &[]),
+        (&[], &[]),
+    ] {
+        let mut history = History::default();
+        for &opener in openers {
+            history.push(opener, Call::OpenDirect(CONVERSATION), Reply::Done);
+        }
+        history.append_text(BOB, MESSAGES, 1, 1);
+        history.push(ALICE, Call::OpenDirect(CONVERSATION), Reply::Done);
+        read_first_message(&mut history);
+        block_and_list_nothing(&mut history, &[true]);
+        history.assert_violations(expected);
+    }
+}
+
+fn read_first_message(history: &mut History) {
+    let call = Call::ListMessages { conversation: CONVERSATION, range: MessageRange::Newest };
+    let entries = vec![create_entry(1, 1)];
+    history.push(ALICE, call, Reply::Messages { entries, has_more: false });
+}
+
+/// Alice changes her block of Bob to each of `values`, and then gets an empty conversation list.
+fn block_and_list_nothing(history: &mut History, values: &[bool]) {
+    change_block(history, [ALICE, BOB], values);
+    history.push(ALICE, Call::StartSettledReads, Reply::Done);
+    let reply = Reply::Conversations { rows: Vec::new(), has_more: false };
+    history.push(ALICE, Call::ListConversations { is_first_page: true }, reply);
 }

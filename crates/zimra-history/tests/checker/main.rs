@@ -7,5 +7,6 @@ mod conversations;
 mod delivery;
 mod feeds;
 mod files;
+mod gaps;
 mod leases;
 mod translation;

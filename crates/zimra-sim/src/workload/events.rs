@@ -65,11 +65,16 @@ impl Session {
         let mut connection = Connection::new(simulation, address, frame);
         let start = simulation.get_time();
         let end = start + simulation.random.draw_duration(500..10_000);
+        let mut is_first_frame = true;
         while simulation.get_time() < end && !simulation.workload.are_streams_closing.get() {
             match connection.receive_frame(IDLE_INTERVAL).await {
                 Ok(ServerFrame::Events { events, cursor, .. }) => {
                     if since.is_none() {
                         self.record_operation(start, Call::Subscribe, Reply::Done);
+                    }
+                    if std::mem::take(&mut is_first_frame) {
+                        let call = Call::SetBacklogLimit(backlog_limit);
+                        self.record_operation(simulation.get_time(), call, Reply::Done);
                     }
                     for event in events {
                         self.handle_event(&event);
