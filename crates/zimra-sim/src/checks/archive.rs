@@ -67,7 +67,7 @@ impl ArchivedPartition {
     }
 
     /// Returns the start of the partition's keys of one `kind`.
-    pub(super) fn build_prefix(&self, kind: u8) -> Vec<u8> {
+    pub(crate) fn build_prefix(&self, kind: u8) -> Vec<u8> {
         [&[1, kind][..], &self.cell.0.to_be_bytes(), &self.number.to_be_bytes()].concat()
     }
 
@@ -90,8 +90,8 @@ impl ArchivedPartition {
     }
 }
 
-/// Checks that exactly the three recorded holders have each archive entry. The values are equal
-/// unless a bit was flipped.
+/// Checks that exactly the three recorded holders have each archive entry. The values in which
+/// no bit was flipped are equal.
 pub(crate) fn check_archive_copies(cluster: &Cluster) -> Result<(), String> {
     compare_stores(cluster, true)
 }
@@ -131,13 +131,13 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
         let (fields, _) = key[PARTITION_BYTES].as_chunks();
         let (cell, number) = (CellId(u32::from_be_bytes(fields[0])), u32::from_be_bytes(fields[1]));
         let (suffix, batches) = (&key[PARTITION_BYTES.end..], kept_batches.get(&(cell, number)));
-        if let Some(batches) = batches {
-            values.retain(|_, value| !batches.is_lost_entry(key[1], suffix, value));
-        }
         let expected = holders.get(&(cell, number)).copied();
         let expected =
             BTreeSet::from(expected.unwrap_or_else(|| get_first_holders(cluster, cell, number)));
-        values.retain(|satellite, _| includes_former_holders || expected.contains(satellite));
+        values.retain(|satellite, value| match expected.contains(satellite) {
+            true => !batches.is_some_and(|it| it.is_lost_entry(key[1], suffix, value)),
+            false => includes_former_holders,
+        });
         let may_lack_copies = || {
             batches.is_some()
                 && key[1] == b'F'
@@ -148,9 +148,8 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
             let actual = values.keys();
             return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
         }
-        if BTreeSet::from_iter(values.values()).len() > 1
-            && !archives().any(|(_, archive)| archive.corrupted_keys.contains(key))
-        {
+        values.retain(|id, _| !cluster.satellites[id].archive.corrupted_keys.contains(key));
+        if BTreeSet::from_iter(values.values()).len() > 1 {
             return Err(format!("the copies of archive key {key_text} differ"));
         }
     }

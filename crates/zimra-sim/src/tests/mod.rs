@@ -2,6 +2,7 @@
 //! seed, and instead sets the parameters under which its situation arises within a few seeds.
 
 // Builds without debug assertions cannot enable a defect.
+mod archive_check;
 mod creation;
 #[cfg(debug_assertions)]
 mod defects;
