@@ -53,7 +53,7 @@ const RECOVER_SHARD: &str = "recover --directory-shard 0 --accept-data-loss";
 /// The duration of a fault that lasts until the test ends it.
 pub(crate) const UNLIMITED_MS: u32 = 600_000;
 
-/// Its cell shares no voter with directory shard 0, so the shard's faults move none of its replicas.
+/// Its cell shares no voter with directory shard 0, so no voter of the shard has an old replica of it.
 const SYDNEY: &str = "-33.9,151.2";
 
 /// A cluster whose only directory shard has one voter left, whose disk predates the creation of a cell.
@@ -61,15 +61,21 @@ struct LaggingDirectory {
     _server: Server,
     /// The terminal in that cell.
     terminal: Server,
+    location: &'static str,
     lost: [SatelliteId; 2],
     survivor: SatelliteId,
-    /// The satellites that have a replica of that cell.
+    /// The satellites whose disks have a replica of that cell.
     cell_replicas: Vec<Value>,
     environment: Environment,
 }
 
 impl LaggingDirectory {
+    /// The cell's first owner is a voter of the shard, so the shard's faults move its replicas too.
     fn new() -> Self {
+        Self::with_cell(DHAKA, 1)
+    }
+
+    fn with_cell(location: &'static str, shared_voter_count: usize) -> Self {
         let environment = Environment::new();
         environment.extend_profile("directory_shard_count = 1");
         let _server = environment.start_cluster("--time-scale 0.001");
@@ -84,25 +90,34 @@ impl LaggingDirectory {
         let pids = pause_satellites(&environment, &voter_ids);
         copy_directory(&disk, &copy);
         pids.into_iter().for_each(|pid| send_signal(pid, Signal::CONT));
-        let terminal = environment.start_terminal(SYDNEY);
+        let terminal = environment.start_terminal(location);
         User::sign_up_with_retries(&terminal, "ada");
+        let get_cell = || environment.get_status(&format!("--at {location}"));
+        let first_replicas = list_replica_ids(&get_cell());
+        let shared_voters = voter_ids.iter().filter(|id| first_replicas.contains(id));
+        assert_eq!(shared_voters.count(), shared_voter_count);
         kill_satellites(&environment, &voter_ids, UNLIMITED_MS);
         fs::remove_dir_all(&disk).unwrap();
         fs::rename(copy, disk).unwrap();
         kill_satellite(&environment, survivor, 1);
         let mut cell = Value::Null;
-        wait_until("the survivor runs, and the cell has a holder", || {
-            cell = environment.get_status(&format!("--at {SYDNEY}"));
-            cell["owner"].is_object() && environment.get_status("")["unreachable"] == json!(lost)
+        wait_until("the survivor runs, and the cell has replaced its lost voter", || {
+            cell = get_cell();
+            let replica_ids = list_replica_ids(&cell);
+            cell["owner"].is_object()
+                && replica_ids.len() == 3
+                && lost.iter().all(|id| !replica_ids.contains(&json!(id)))
+                && environment.get_status("")["unreachable"] == json!(lost)
         });
-        let cell_replicas = list_replica_ids(&cell);
-        Self { _server, terminal, lost, survivor, cell_replicas, environment }
+        let mut cell_replicas = list_replica_ids(&cell);
+        cell_replicas.retain(|id| !first_replicas.contains(id));
+        cell_replicas.extend(first_replicas);
+        Self { _server, terminal, location, lost, survivor, cell_replicas, environment }
     }
 
     fn wait_for_standby(&self) -> Value {
-        let get_standby = || {
-            self.environment.get_status(&format!("--at {SYDNEY}"))["standby"]["satellite"].take()
-        };
+        let arguments = format!("--at {}", self.location);
+        let get_standby = || self.environment.get_status(&arguments)["standby"]["satellite"].take();
         wait_until("the cell has a standby", || !get_standby().is_null());
         get_standby()
     }
@@ -246,7 +261,7 @@ fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {
 
 #[test]
 fn cell_that_is_lost_with_its_entry_is_restored_from_its_standby_copy() {
-    let cluster = LaggingDirectory::new();
+    let cluster = LaggingDirectory::with_cell(SYDNEY, 0);
     let environment = &cluster.environment;
     cluster.wait_for_standby();
     thread::sleep(MAX_STANDBY_LAG);
