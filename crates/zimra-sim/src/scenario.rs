@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use zimra_history::CheckOptions;
+use zimra_protocol::limits::PUSH_INTERVAL;
 use zimra_protocol::timing::MAX_STANDBY_LAG;
 
 use crate::checks::{Subject, list_unconverged};
@@ -23,6 +24,8 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A holder that lost an idle partition is found by an audit. Audits are 40 s apart at the least,
 /// and one that coincides with a handoff is skipped.
 const ARCHIVE_REPAIR_TIMEOUT: Duration = Duration::from_secs(1300);
+/// A former holder makes four attempts of each push to an unavailable service.
+const PUSH_RETRY_DURATION: Duration = PUSH_INTERVAL.saturating_mul(4);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), String> {
@@ -136,8 +139,11 @@ async fn wait_for_convergence(simulation: &Simulation) -> Result<(), String> {
     let start = simulation.get_time();
     let mut pending = list_unconverged(&simulation.cluster.borrow());
     while let Some((subject, reason)) = pending.first_key_value() {
-        let is_archive = *subject == Subject::Archive;
-        let timeout = if is_archive { ARCHIVE_REPAIR_TIMEOUT } else { PHASE_TIMEOUT };
+        let timeout = match subject {
+            Subject::Archive => ARCHIVE_REPAIR_TIMEOUT,
+            Subject::Timers(_) if simulation.parameters.has_push => PUSH_RETRY_DURATION,
+            _ => PHASE_TIMEOUT,
+        };
         if simulation.get_time() - start > timeout {
             return Err(format!("{subject:?} did not converge in {timeout:?}: {reason}"));
         }

@@ -26,6 +26,7 @@ pub(crate) enum Subject {
     Group(GroupId),
     Standby(GroupId),
     Worker(WorkerAddress),
+    Timers(WorkerAddress),
     Archive,
 }
 
@@ -49,9 +50,13 @@ pub(crate) fn list_unconverged(cluster: &Cluster) -> BTreeMap<Subject, String> {
         });
         (Subject::Group(group), result)
     });
-    let workers = cluster
-        .list_cores()
-        .map(|(address, core)| (Subject::Worker(address), check_idle(cluster, address, core)));
+    let workers = cluster.list_cores().flat_map(|(address, core)| {
+        let metrics = BTreeMap::from_iter(core.list_metrics());
+        [
+            (Subject::Worker(address), check_idle(&metrics)),
+            (Subject::Timers(address), check_timers(cluster, address, core, &metrics)),
+        ]
+    });
     let archive = (Subject::Archive, check_archive_copies(cluster));
     let results = groups.chain(standbys).chain(workers).chain([archive]);
     results.filter_map(|(subject, result)| Some((subject, result.err()?))).collect()
@@ -165,11 +170,17 @@ fn check_directory_shard(cluster: &Cluster, shard: u16, replicas: &Replicas) -> 
     Ok(())
 }
 
-fn check_idle(cluster: &Cluster, address: WorkerAddress, core: &NodeCore) -> Result<(), String> {
-    let metrics = BTreeMap::from_iter(core.list_metrics());
-    if let Some(name) = IDLE_GAUGES.into_iter().find(|name| metrics[name] != 0) {
-        return Err(format!("{name} is {}", metrics[name]));
-    }
+fn check_idle(metrics: &BTreeMap<&str, u64>) -> Result<(), String> {
+    let busy_gauge = IDLE_GAUGES.into_iter().find(|name| metrics[name] != 0);
+    busy_gauge.map_or(Ok(()), |name| Err(format!("{name} is {}", metrics[name])))
+}
+
+fn check_timers(
+    cluster: &Cluster,
+    address: WorkerAddress,
+    core: &NodeCore,
+    metrics: &BTreeMap<&str, u64>,
+) -> Result<(), String> {
     let sleep = cluster.find_next_turn_time(address).map(|time| time - cluster.get_time());
     // A standby's only timer is for a batch that is overdue.
     let min_sleep = match metrics["standby_copies"] {
