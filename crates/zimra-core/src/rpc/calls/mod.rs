@@ -188,6 +188,7 @@ impl<T> Calls<T> {
                 let holder = Holder { satellite: to.satellite, lease_number: 0 };
                 let now = context.get_time().monotonic;
                 call.attempt = Some((holder, now));
+                call.attempt_times.push((holder, now));
                 // A probe at this time ends before the call's task can repeat it.
                 call.wake_at = now + (deadline - now) * 3 / 4;
             }

@@ -45,8 +45,8 @@ impl Context for MockContext {
         let (caller, route, is_backup) = match *message {
             PeerMessage::HolderCall(caller, route, _) => (caller, route, false),
             PeerMessage::BackupCall(_, caller, route, _) => (caller, route, true),
-            PeerMessage::VoterQuery(..) => return,
-            _ => panic!("only calls to holders are expected"),
+            PeerMessage::VoterQuery(..) | PeerMessage::WorkerCall(..) => return,
+            _ => panic!("only calls are expected"),
         };
         let time_ms = (self.now.get().monotonic - START.monotonic).as_millis();
         let (to, call_id) = (to.satellite, caller.call_id);
@@ -188,6 +188,28 @@ fn owner_that_answers_other_calls_gets_a_repeat_only_if_it_has_received_a_later_
         }
         assert_eq!(fixture.list_destinations(), vec![fixture.voters[0]; expected_count]);
     }
+}
+
+#[test]
+fn answer_to_a_later_worker_call_shows_that_an_attempt_was_lost() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let owner = fixture.voters[0];
+    fixture.start_call(true);
+    let now = START.monotonic + Duration::from_millis(200);
+    fixture.run_until(now);
+    let request = NewCall {
+        destination: Destination::Worker(WorkerAddress { satellite: owner, worker: 0 }),
+        body: Bytes::new(),
+        traits: CallTraits::default(),
+        priority: Priority::Interactive,
+        deadline: now + TIMEOUT,
+        handler_time: Duration::ZERO,
+        was_interrupted: false,
+    };
+    let id = fixture.calls.start_call(&fixture.context, request, ());
+    fixture.calls.handle_answer(now, owner, id, Ok(Reply::CellCreated).into());
+    fixture.run_to_timeout();
+    assert_eq!(fixture.list_destinations(), [owner; 2]);
 }
 
 #[test]
