@@ -102,6 +102,7 @@ impl ClusterConfig {
             start_offset_s: self.start_offset_s,
             time_scale: self.time_scale,
             phase_offsets: self.phase_offsets,
+            displacements: false,
             zone_resolution: self.zone_resolution,
             owner_resolution: self.owner_resolution,
             handoff_stride: self.handoff_stride,

@@ -1,12 +1,13 @@
 //! Prints how a day of the real constellation's schedule spreads the whole peak over satellites,
 //! and what that costs in handoffs and in round trips between owners.
 //!
-//! `cargo run --release -p zimra-orbit --example load_figures -- [ZONE_RESOLUTION]`
+//! `cargo run --release -p zimra-orbit --example load_figures -- [ZONE_RESOLUTION [DISPLACEMENTS]]`
 
 mod population;
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
@@ -23,7 +24,9 @@ const CITY_SHARE: f64 = 0.7;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let zone_resolution = std::env::args().nth(1).map_or(Ok(5), |text| text.parse())?;
-    let schedule = Schedule::new(ScheduleParameters { zone_resolution, ..Default::default() })?;
+    let displacements = std::env::args().nth(2).map_or(Ok(false), |text| text.parse())?;
+    let parameters = ScheduleParameters { zone_resolution, displacements, ..Default::default() };
+    let schedule = Schedule::new(parameters)?;
     let cells = population::list_cells();
     let southbound = cells.iter().filter(|it| schedule.get_heading(it.0) == Heading::Southbound);
     println!("southbound sessions: {:.0}", southbound.map(|it| it.1).sum::<f64>());
@@ -59,12 +62,15 @@ fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
         *load = (load.0 + session_count, load.1 + 1);
         owners.push((tenure, tenures, *session_count));
     }
-    // All tenures have one length, so the order of the cells' handoffs is constant.
-    owners.sort_by_key(|(tenure, ..)| tenure.end);
     let (mut peak, mut handoff_count, mut plane_change_count) = (0.0_f64, 0_u32, 0_u32);
     let (mut owner_counts, mut peaks) = (Vec::new(), Vec::new());
-    while owners[0].0.end.0 < START_US + DAY_US {
-        for zone in owners.chunk_by_mut(|first, second| first.0.end == second.0.end) {
+    let mut lengths = (Duration::MAX, Duration::ZERO);
+    // No tenure is shorter than a step, so a cell hands off at most once in each.
+    let step_us = schedule.get_tenure_length().as_micros() as usize / 2;
+    for step_end in (START_US..START_US + DAY_US).step_by(step_us).map(Timestamp) {
+        owners.sort_by_key(|(tenure, ..)| tenure.end);
+        let due_count = owners.partition_point(|(tenure, ..)| tenure.end <= step_end);
+        for zone in owners[..due_count].chunk_by_mut(|first, second| first.0.end == second.0.end) {
             for (old, tenures, session_count) in zone {
                 let new = tenures.next().expect("tenures have no end");
                 let load = &mut loads[usize::from(old.owner.0)];
@@ -75,6 +81,7 @@ fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
                 handoff_count += 1;
                 let planes = [old.owner, new.owner].map(|id| constellation.get_plane(id));
                 plane_change_count += u32::from(planes[0] != planes[1]);
+                lengths = (lengths.0.min(new.end - new.start), lengths.1.max(new.end - new.start));
                 *old = new;
             }
         }
@@ -87,7 +94,7 @@ fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
         compute_percentiles(owner_counts)[0]
     );
     println!(
-        "handoffs: {:.0} a second, {:.2}% cross-plane",
+        "handoffs: {:.0} a second, {:.2}% cross-plane; tenures of {lengths:.1?}",
         f64::from(handoff_count) * 1e6 / DAY_US as f64,
         f64::from(plane_change_count) * 100.0 / f64::from(handoff_count)
     );
@@ -112,21 +119,27 @@ fn sample_pairs(
 
 fn print_round_trips(label: &str, schedule: &Schedule, pairs: &[[CellId; 2]]) {
     const INSTANT_COUNT: u64 = 41;
-    let mut round_trips_ms = Vec::new();
+    let (mut round_trips_ms, mut split_counts) = (Vec::new(), [0; 2]);
     for time in (0..INSTANT_COUNT).map(|it| Timestamp(START_US + it * DAY_US / INSTANT_COUNT)) {
         let mut routes = BTreeMap::new();
         for pair in pairs {
             let [source, destination] = pair.map(|cell| schedule.get_tenure(cell, time).owner);
+            let planes = [source, destination].map(|it| schedule.get_constellation().get_plane(it));
+            split_counts[0] += usize::from(source != destination);
+            split_counts[1] += usize::from(planes[0] != planes[1]);
             let compute_routes = || schedule.compute_routes(source, time, &Outages::default());
             let delay = routes.entry(source).or_insert_with(compute_routes).get_delay(destination);
             round_trips_ms.extend(delay.map(|delay| delay.as_secs_f64() * 2e3));
         }
     }
     let mean_ms = round_trips_ms.iter().sum::<f64>() / round_trips_ms.len() as f64;
+    let compute_percent = |count: usize| count as f64 * 100.0 / round_trips_ms.len() as f64;
+    let [satellite_percent, plane_percent] = split_counts.map(compute_percent);
     let is_split =
         |pair: &&[CellId; 2]| schedule.get_heading(pair[0]) != schedule.get_heading(pair[1]);
     println!(
-        "{label}: {:.2}% between headings; round trip mean {mean_ms:.1}, p50/p90/p99/p99.9 {:.1?} ms",
+        "{label}: {satellite_percent:.2}% between satellites, {plane_percent:.2}% planes, {:.2}% \
+         headings; round trip mean {mean_ms:.1}, p50/p90/p99/p99.9 {:.1?} ms",
         pairs.iter().filter(is_split).count() as f64 * 100.0 / pairs.len() as f64,
         compute_percentiles(round_trips_ms)
     );

@@ -14,13 +14,15 @@ const SOUTHBOUND_CSV: &str = include_str!("../data/southbound.csv");
 
 /// The sorted central cells of the southbound areas.
 static SOUTHBOUND_CENTRES: LazyLock<Vec<CellId>> = LazyLock::new(|| {
-    let parse_line = |line: &str| {
-        let centre = line.parse::<CellIndex>().ok()?.center_child(Resolution::Five)?;
-        Some(CellId::from_h3(centre.into()))
-    };
     let lines = SOUTHBOUND_CSV.lines().skip(1);
-    lines.map(|line| parse_line(line).expect("southbound.csv is valid")).collect()
+    lines.map(|line| parse_area(line).expect("southbound.csv is valid")).collect()
 });
+
+/// Returns the central cell of the area whose H3 index is `text`.
+pub(crate) fn parse_area(text: &str) -> Option<CellId> {
+    let centre = text.parse::<CellIndex>().ok()?.center_child(Resolution::Five)?;
+    Some(CellId::from_h3(centre.into()))
+}
 
 /// The direction in which a satellite crosses the parallels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@
 
 mod constellation;
 mod directory;
+mod displacement;
 mod ephemeris;
 mod ground;
 mod heading;
@@ -23,6 +24,7 @@ mod zones;
 
 pub use constellation::{Constellation, ParameterError};
 pub use directory::{NEAR_CANDIDATE_COUNT, Spread};
+pub use displacement::Displacement;
 pub use heading::Heading;
 pub use host_strides::HostStrides;
 pub use location::{Location, LocationError};

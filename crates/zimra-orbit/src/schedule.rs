@@ -9,8 +9,8 @@ use crate::ephemeris::Ephemeris;
 use crate::hosts::assign_hosts;
 use crate::placement::mix_bits;
 use crate::succession::{CellOrigin, Succession};
-use crate::zones::Zones;
-use crate::{Constellation, Heading, HostStrides, Location, ParameterError};
+use crate::zones::{AREA_RADIUS_KM, Zones};
+use crate::{Constellation, Displacement, Heading, HostStrides, Location, ParameterError};
 
 /// Everything that a [`Schedule`] depends on. All members of a cluster must agree on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +26,8 @@ pub struct ScheduleParameters {
     /// Whether the cells of a region are spread over the satellites in view: their handoffs over
     /// the tenure length, and the most populous regions over both headings.
     pub phase_offsets: bool,
+    /// Whether the most populous regions have their built-in [`Displacement`]s. It needs `phase_offsets`.
+    pub displacements: bool,
     /// Cells with one ancestor at this H3 resolution form a zone, and have the same tenures.
     pub zone_resolution: u8,
     /// Zones with one ancestor at this H3 resolution have the same tenures too.
@@ -51,6 +53,7 @@ impl Default for ScheduleParameters {
             start_offset_s: 0.0,
             time_scale: 1.0,
             phase_offsets: true,
+            displacements: false,
             zone_resolution: 5,
             owner_resolution: 5,
             handoff_stride: 1,
@@ -108,6 +111,10 @@ impl Schedule {
         let zones = Zones::new(parameters.zone_resolution, parameters.owner_resolution)?;
         let maximum_phase_offset =
             if parameters.phase_offsets { zones.maximum_phase_offset } else { 0.0 };
+        let mut margin_tenures = succession.find_margin(zones.radius_km, maximum_phase_offset)?;
+        if parameters.displacements {
+            margin_tenures = margin_tenures.min(find_displaced_margin(&parameters, &succession)?);
+        }
         let hosts = match parameters.host_strides {
             Some(strides) => strides.assign_hosts(&constellation, host_count as u16),
             None => assign_hosts(&constellation, &succession, host_count as u16),
@@ -120,7 +127,7 @@ impl Schedule {
                 .map(|_| OnceLock::new())
                 .collect(),
             succession,
-            margin_tenures: succession.find_margin(zones.radius_km, maximum_phase_offset)?,
+            margin_tenures,
             zones,
             wall_us_per_orbit_s: 1e6 / (time_scale * constellation.speed_scale),
         })
@@ -152,7 +159,8 @@ impl Schedule {
         Duration::from_micros((self.ephemeris.period_s * self.wall_us_per_orbit_s) as u64)
     }
 
-    /// Returns the wall time between two handoffs of a cell, which is the same for all cells.
+    /// Returns the mean wall time between two handoffs of a cell, which is the same for all cells.
+    /// Only the tenures of a displaced area differ from it.
     pub fn get_tenure_length(&self) -> Duration {
         Duration::from_micros((self.wall_us_per_orbit_s / self.succession.tenures_per_s) as u64)
     }
@@ -254,27 +262,59 @@ impl Schedule {
 
     /// Returns the heading of the owners of `cell`.
     pub fn get_heading(&self, cell: CellId) -> Heading {
-        if self.parameters.phase_offsets { Heading::from_cell(cell) } else { Heading::Northbound }
+        self.get_displacement(cell).map_or_else(|| self.get_table_heading(cell), |it| it.heading)
+    }
+
+    /// Returns the displacement of the area that contains `cell`, if it has one.
+    pub fn get_displacement(&self, cell: CellId) -> Option<Displacement> {
+        self.parameters.displacements.then(|| Displacement::from_cell(cell)).flatten()
+    }
+
+    /// Returns whether the owners that `displacement` selects are visible from the whole area around
+    /// `centre`, throughout their tenures.
+    pub fn allows_displacement(&self, centre: Location, displacement: &Displacement) -> bool {
+        self.succession.find_displaced_margin(centre, AREA_RADIUS_KM, displacement).is_some()
     }
 
     /// Returns the position that `cell` would have with `heading`, in planes and tenures. At any
     /// time, a satellite owns the cells of its heading within one unit square of these coordinates.
     pub fn get_coordinates(&self, cell: CellId, heading: Heading) -> [f64; 2] {
-        self.succession.get_square_coordinates(self.compute_origin(cell, heading))
+        let origin = self.compute_origin(cell, heading, self.get_maximum_phase_offset());
+        self.succession.get_square_coordinates(origin)
+    }
+
+    /// Returns the plane and tenure coordinates of `location` at orbit time zero, without offsets.
+    pub fn get_overhead_coordinates(&self, location: Location, heading: Heading) -> [f64; 2] {
+        self.succession.get_origin(location, heading, 0.0).get_coordinates()
+    }
+
+    fn get_table_heading(&self, cell: CellId) -> Heading {
+        if self.parameters.phase_offsets { Heading::from_cell(cell) } else { Heading::Northbound }
+    }
+
+    fn get_maximum_phase_offset(&self) -> f64 {
+        if self.parameters.phase_offsets { self.zones.maximum_phase_offset } else { 0.0 }
     }
 
     fn get_origin(&self, cell: CellId) -> CellOrigin {
-        self.compute_origin(cell, self.get_heading(cell))
+        let Some(displacement) = self.get_displacement(cell) else {
+            let heading = self.get_table_heading(cell);
+            return self.compute_origin(cell, heading, self.get_maximum_phase_offset());
+        };
+        let maximum_phase_offset = self.zones.get_displaced_phase_offset(self.get_constellation());
+        self.compute_origin(cell, displacement.heading, maximum_phase_offset)
+            .apply_displacement(displacement)
     }
 
-    fn compute_origin(&self, cell: CellId, heading: Heading) -> CellOrigin {
+    fn compute_origin(
+        &self,
+        cell: CellId,
+        heading: Heading,
+        maximum_phase_offset: f64,
+    ) -> CellOrigin {
         let cell = cell.get_centre_cell(self.zones.resolution);
-        let phase_offset = if self.parameters.phase_offsets {
-            mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64
-                * self.zones.maximum_phase_offset
-        } else {
-            0.0
-        };
+        let phase_offset =
+            mix_bits(cell.0.into()) as i64 as f64 / i64::MAX as f64 * maximum_phase_offset;
         self.succession.get_origin(
             Location::from_cell(cell).unwrap_or_default(),
             heading,
@@ -300,4 +340,26 @@ impl Schedule {
             end: self.get_start(origin, tenure_index + 1),
         }
     }
+}
+
+/// Returns the least visibility margin of the displaced areas, in tenures.
+fn find_displaced_margin(
+    parameters: &ScheduleParameters,
+    succession: &Succession,
+) -> Result<f64, ParameterError> {
+    if !parameters.phase_offsets {
+        return Err(ParameterError(
+            "`displacements = true` needs `phase_offsets = true`".to_owned(),
+        ));
+    }
+    Displacement::list_all().iter().try_fold(f64::INFINITY, |least, (centre, displacement)| {
+        let centre = Location::from_cell(*centre).unwrap_or_default();
+        let margin = succession.find_displaced_margin(centre, AREA_RADIUS_KM, displacement);
+        margin.map(|margin| margin.min(least)).ok_or_else(|| {
+            ParameterError(format!(
+                "the displaced owners of {centre} would be out of view during their tenures: set \
+                 `displacements = false`, or lower `constellation.minimum_elevation_degrees`"
+            ))
+        })
+    })
 }

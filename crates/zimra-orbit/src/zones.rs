@@ -3,7 +3,13 @@
 //! A zone follows the schedule of its central cell. An owner must be visible from the whole zone,
 //! so a larger zone leaves less of a pass for phase offsets.
 
-use crate::ParameterError;
+use std::f64::consts::TAU;
+
+use crate::ephemeris::EARTH_RADIUS_KM;
+use crate::{Constellation, ParameterError};
+
+/// An upper bound on the distance from the centre of an area, a zone of resolution 3, to its points.
+pub(crate) const AREA_RADIUS_KM: f64 = 80.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Zones {
@@ -22,10 +28,18 @@ impl Zones {
         ParameterError::check_range("owner_resolution", owner_resolution, 3..=5)?;
         let resolution = zone_resolution.min(owner_resolution);
         let (radius_km, maximum_phase_offset) = match resolution {
-            3 => (80.0, 0.15),
+            3 => (AREA_RADIUS_KM, 0.15),
             4 => (30.0, 0.3),
             _ => (11.0, 0.4),
         };
         Ok(Self { resolution, radius_km, maximum_phase_offset })
+    }
+
+    /// Returns the largest phase offset of a zone in a displaced area, in slots. A displacement leaves
+    /// room for the radius of the area. A smaller zone uses most of the difference, and leaves the rest
+    /// because its latitude is not that of the area's centre.
+    pub(crate) fn get_displaced_phase_offset(&self, constellation: &Constellation) -> f64 {
+        let slot_km = TAU * EARTH_RADIUS_KM / f64::from(constellation.slots_per_plane);
+        0.8 * (AREA_RADIUS_KM - self.radius_km) / slot_km
     }
 }
