@@ -101,3 +101,5 @@ Headings change neither hosts nor shards, and a holder already stages a schedule
 version 0.3.0, with accounts in Mumbai, Lahore, Patna and Delhi, was stopped and started with the new code. Every feed and the
 conversation read back equal within 1.4 s of `ready`. Within 10 s, the first three cells had all voters in planes 16-18 instead of 3-4,
 and Delhi had its old ones.
+
+[Displaced owners](displaced-owners.md) later halved the load again, with the same headings.

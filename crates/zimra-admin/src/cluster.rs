@@ -41,6 +41,9 @@ impl Cluster {
             config.epoch_unix_ms = Timestamp::from(SystemTime::now()).0 / 1000;
         }
         config.validate()?;
+        if config.displacements.is_none() {
+            config.displacements = Some(config.build_schedule()?.select_displacements());
+        }
         let schedule = config.build_schedule()?;
         schedule.validate_host_strides()?;
         config.host_strides = config.host_strides.or_else(|| schedule.select_host_strides());
@@ -224,6 +227,35 @@ mod tests {
     use std::os::unix::fs::chown;
 
     use super::*;
+
+    #[test]
+    fn only_a_new_cluster_selects_displacements() {
+        let directory = tempfile::tempdir().unwrap();
+        let hosts = (0..8).map(|index| format!("host{index}")).collect();
+        let host_strides = Some(zimra_orbit::HostStrides { plane: 7, slot: 1, offsets: [0; 6] });
+        let profile =
+            ClusterConfig { hosts, host_strides, zone_resolution: 3, ..ClusterConfig::load_full() };
+        let open_displacement = |root: &Path| {
+            let schedule = Cluster::open(root).unwrap().schedule;
+            schedule.get_displacement(zimra_orbit::Location::LAGOS.to_cell())
+        };
+        let [selected, declined] = ["selected", "declined"].map(|it| directory.path().join(it));
+        let cluster = Cluster::create(&selected, profile.clone()).unwrap();
+        assert!(open_displacement(&selected).is_some());
+        Cluster::create(&declined, ClusterConfig { displacements: Some(false), ..profile })
+            .unwrap();
+        assert_eq!(open_displacement(&declined), None);
+
+        // An earlier version wrote no such key.
+        let earlier =
+            ClusterConfig { displacements: None, ..ClusterConfig::clone(&cluster.config) };
+        fs::write(selected.join("cluster.toml"), earlier.to_toml()).unwrap();
+        assert_eq!(open_displacement(&selected), None);
+        let [new_settings, earlier_settings] =
+            [&*cluster.config, &earlier].map(|it| zimra_config::SharedSettings::new(it, None));
+        let mismatch = new_settings.find_peer_mismatch(&earlier_settings.list_hashes());
+        assert_eq!(mismatch, Some("displacements"));
+    }
 
     #[test]
     fn replaced_file_keeps_its_owner() {

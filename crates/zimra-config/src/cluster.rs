@@ -52,6 +52,12 @@ pub struct ClusterConfig {
     /// Whether the cells of a region are spread over the satellites in view: their handoffs over
     /// time, and the most populous regions over northbound and southbound satellites.
     pub phase_offsets: bool,
+    /// Whether the most populous regions are spread over all satellites of their heading in view. That
+    /// halves the busiest satellite's usual load, but adds owners, whose fixed cost a few hosts do not
+    /// recover. So a new cluster has it with city gateways on eight or more hosts, and a cluster without
+    /// the key does not; see journal/displaced-owners.md.
+    #[serde(default)]
+    pub displacements: Option<bool>,
     /// Cells with one ancestor at this H3 resolution have the same owners and worker, so that one terminal
     /// serves them all without forwarding. The default, 5, groups no cells, so that workers have
     /// equal loads. Use 3 with city gateways; see journal/city-gateways.md.
@@ -102,7 +108,7 @@ impl ClusterConfig {
             start_offset_s: self.start_offset_s,
             time_scale: self.time_scale,
             phase_offsets: self.phase_offsets,
-            displacements: false,
+            displacements: self.has_displacements(),
             zone_resolution: self.zone_resolution,
             owner_resolution: self.owner_resolution,
             handoff_stride: self.handoff_stride,
@@ -111,6 +117,11 @@ impl ClusterConfig {
             archive_shard_count: self.archive_shard_count,
             hop_delay: Duration::from_secs_f64(self.emulation.hop_delay_ms / 1e3),
         })?)
+    }
+
+    /// Returns the effective value of `displacements`.
+    pub fn has_displacements(&self) -> bool {
+        self.displacements.unwrap_or(false)
     }
 
     /// Returns the settings that divide cells among workers.

@@ -48,6 +48,7 @@ impl SharedSettings {
             ("worker_count", config.worker_count.to_string()),
             ("zone_resolution", config.zone_resolution.to_string()),
             ("owner_resolution", config.owner_resolution.to_string()),
+            ("displacements", config.has_displacements().to_string()),
             ("time_scale", config.time_scale.to_string()),
             ("epoch_unix_ms", config.epoch_unix_ms.to_string()),
             ("start_offset_s", config.start_offset_s.to_string()),

@@ -32,6 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("southbound sessions: {:.0}", southbound.map(|it| it.1).sum::<f64>());
     println!("visibility margin: {:.1?}", schedule.get_visibility_margin());
     print_load(&schedule, &cells);
+    print_ground_links(&schedule, &cells)?;
     let measure_distance_km = |first, second| {
         let [first, second] = [first, second].map(|it| Location::from_cell(it).unwrap_or_default());
         first.measure_distance_km(second)
@@ -98,6 +99,33 @@ fn print_load(schedule: &Schedule, cells: &[(CellId, f64)]) {
         f64::from(handoff_count) * 1e6 / DAY_US as f64,
         f64::from(plane_change_count) * 100.0 / f64::from(handoff_count)
     );
+}
+
+/// Prints what sessions see of their owners, at random times.
+fn print_ground_links(schedule: &Schedule, cells: &[(CellId, f64)]) -> Result<(), Box<dyn Error>> {
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut delays_ms, mut visible_successor_count, mut short_postponement_count) =
+        (Vec::new(), 0, 0);
+    for [cell, _] in sample_pairs(cells, PAIR_COUNT, |_, _| true)? {
+        let time = Timestamp(random.random_range(START_US..START_US + DAY_US));
+        let location = Location::from_cell(cell).unwrap_or_default();
+        let tenure = schedule.get_tenure(cell, time);
+        let delay = schedule.get_ground_delay(location, tenure.owner, time);
+        delays_ms.push(delay.ok_or("an owner is out of view")?.as_secs_f64() * 1e3);
+        let successor = schedule.get_tenure(cell, tenure.end).owner;
+        visible_successor_count +=
+            usize::from(schedule.get_ground_delay(location, successor, time).is_some());
+        let postponement = schedule.get_latest_handoff(location, tenure) - tenure.end;
+        short_postponement_count += usize::from(postponement < Duration::from_secs(20));
+    }
+    let [visible_percent, short_percent] =
+        [visible_successor_count, short_postponement_count].map(|count| count * 100 / PAIR_COUNT);
+    println!(
+        "ground delay p50/p90/p99/p99.9 {:.2?} ms; {visible_percent}% see the successor; \
+         {short_percent}% can postpone a handoff by less than 20 s",
+        compute_percentiles(delays_ms)
+    );
+    Ok(())
 }
 
 /// Draws a sender by sessions, then a recipient by sessions from the cells that `is_eligible`.

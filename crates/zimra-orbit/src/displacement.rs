@@ -7,11 +7,16 @@ use std::sync::LazyLock;
 
 use zimra_protocol::CellId;
 
-use crate::Heading;
 use crate::heading::parse_area;
+use crate::succession::Succession;
+use crate::{Heading, Location, ParameterError, Schedule, ScheduleParameters};
 
-/// The output of the `fit_displacements` example. Like the headings, it decides no placement of data.
+/// The output of the `fit_displacements` example. It is fitted to `southbound.csv`, and like that
+/// table it decides no placement of data.
 const DISPLACEMENTS_CSV: &str = include_str!("../data/displacements.csv");
+
+/// With fewer hosts, the busiest one's load falls by too little to pay for the further owners.
+const MIN_HOST_COUNT: usize = 8;
 
 /// The central cell of each displaced area with its displacement, sorted.
 static DISPLACEMENTS: LazyLock<Vec<(CellId, Displacement)>> = LazyLock::new(|| {
@@ -19,11 +24,9 @@ static DISPLACEMENTS: LazyLock<Vec<(CellId, Displacement)>> = LazyLock::new(|| {
     lines.map(|line| parse_line(line).expect("displacements.csv is valid")).collect()
 });
 
-/// How the owners of an area differ from the northbound satellites directly above it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How the owners of an area differ from the satellites of its [`Heading`] directly above it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Displacement {
-    /// The heading of the owners.
-    pub heading: Heading,
     /// How much earlier the area changes plane, in percent of the time between two changes.
     pub plane_percent: i8,
     /// How much earlier the area hands off, in percent of the time between two satellites. The
@@ -34,23 +37,6 @@ pub struct Displacement {
 impl Displacement {
     /// The number of values between which the displacement along the track is interpolated.
     pub const KNOT_COUNT: usize = 8;
-
-    /// Returns the displacement that selects the satellites of `heading` directly above.
-    pub fn from_heading(heading: Heading) -> Self {
-        Self { heading, plane_percent: 0, slot_percents: [0; Self::KNOT_COUNT] }
-    }
-
-    /// Returns the built-in displacement of the area that contains `cell`, if it has one.
-    pub(crate) fn from_cell(cell: CellId) -> Option<Self> {
-        let centre = cell.get_centre_cell(Heading::RESOLUTION.into());
-        let index = DISPLACEMENTS.binary_search_by_key(&centre, |(centre, _)| *centre).ok()?;
-        Some(DISPLACEMENTS[index].1)
-    }
-
-    /// Returns the central cell of each displaced area, with its displacement.
-    pub(crate) fn list_all() -> &'static [(CellId, Self)] {
-        &DISPLACEMENTS
-    }
 
     /// Returns the displacement across the track, in planes.
     pub fn get_plane_offset(&self) -> f64 {
@@ -70,18 +56,71 @@ impl Displacement {
     }
 }
 
+impl Schedule {
+    /// Returns the displacement of the area that contains `cell`, if it has one.
+    pub fn get_displacement(&self, cell: CellId) -> Option<Displacement> {
+        let table = self.parameters.displacements.then(|| &*DISPLACEMENTS)?;
+        let centre = cell.get_centre_cell(Heading::RESOLUTION.into());
+        Some(table[table.binary_search_by_key(&centre, |(centre, _)| *centre).ok()?].1)
+    }
+
+    /// Returns whether a new cluster should have `displacements`. They are fitted to areas that hand
+    /// off at once, and would concentrate the handoffs of smaller zones.
+    pub fn select_displacements(&self) -> bool {
+        let margin = find_least_margin(&self.parameters, &self.succession);
+        self.parameters.host_count >= MIN_HOST_COUNT
+            && self.zones.resolution == u8::from(Heading::RESOLUTION)
+            && margin.is_ok_and(|margin| margin >= self.margin_tenures)
+    }
+
+    /// Returns whether the owners that `displacement` selects have this schedule's visibility margin
+    /// in the whole area around `centre`.
+    pub fn allows_displacement(
+        &self,
+        centre: Location,
+        heading: Heading,
+        displacement: &Displacement,
+    ) -> bool {
+        let margin = self.succession.find_displaced_margin(centre, heading, displacement);
+        margin.is_some_and(|margin| margin >= self.margin_tenures)
+    }
+
+    /// Returns the plane and tenure coordinates of `location` at orbit time zero, without offsets.
+    pub fn get_overhead_coordinates(&self, location: Location, heading: Heading) -> [f64; 2] {
+        let origin = self.succession.get_origin(location, heading, 0.0);
+        [origin.plane, origin.tenure]
+    }
+}
+
+/// Returns the least visibility margin of the displaced areas, in tenures.
+pub(crate) fn find_least_margin(
+    parameters: &ScheduleParameters,
+    succession: &Succession,
+) -> Result<f64, ParameterError> {
+    if !parameters.phase_offsets {
+        return Err(ParameterError("`displacements = true` needs `phase_offsets = true`".into()));
+    }
+    DISPLACEMENTS.iter().try_fold(f64::INFINITY, |least, (cell, displacement)| {
+        let (centre, heading) =
+            (Location::from_cell(*cell).unwrap_or_default(), Heading::from_cell(*cell));
+        let margin = succession.find_displaced_margin(centre, heading, displacement);
+        margin.map(|margin| margin.min(least)).ok_or_else(|| {
+            ParameterError(
+                "a displaced owner would be out of view during its tenure: set \
+                 `displacements = false`, or lower `constellation.minimum_elevation_degrees`"
+                    .to_owned(),
+            )
+        })
+    })
+}
+
 fn parse_line(line: &str) -> Option<(CellId, Displacement)> {
     let mut fields = line.split(',');
     let centre = parse_area(fields.next()?)?;
-    let heading = match fields.next()? {
-        "N" => Heading::Northbound,
-        "S" => Heading::Southbound,
-        _ => return None,
-    };
     let percents: Vec<i8> = fields.map(|field| field.parse().ok()).collect::<Option<_>>()?;
     let (&plane_percent, slot_percents) = percents.split_first()?;
     let slot_percents = slot_percents.try_into().ok()?;
-    Some((centre, Displacement { heading, plane_percent, slot_percents }))
+    Some((centre, Displacement { plane_percent, slot_percents }))
 }
 
 #[cfg(test)]
@@ -96,8 +135,7 @@ mod tests {
     #[test]
     fn slot_offset_is_interpolated_and_periodic() {
         let slot_percents = [0, 50, 50, 0, 0, 0, 0, -20];
-        let displacement =
-            Displacement { slot_percents, ..Displacement::from_heading(Heading::Northbound) };
+        let displacement = Displacement { slot_percents, plane_percent: 0 };
         let phases = [0.0625, 0.1875, 0.9375, -0.0625, 7.0625];
         assert_eq!(
             phases.map(|it| displacement.get_slot_offset(it)),

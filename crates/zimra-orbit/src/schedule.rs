@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use zimra_protocol::{CellId, SatelliteId, Timestamp};
 
+use crate::displacement::find_least_margin;
 use crate::ephemeris::Ephemeris;
 use crate::hosts::assign_hosts;
 use crate::placement::mix_bits;
 use crate::succession::{CellOrigin, Succession};
-use crate::zones::{AREA_RADIUS_KM, Zones};
-use crate::{Constellation, Displacement, Heading, HostStrides, Location, ParameterError};
+use crate::zones::Zones;
+use crate::{Constellation, Heading, HostStrides, Location, ParameterError};
 
 /// Everything that a [`Schedule`] depends on. All members of a cluster must agree on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,7 +27,8 @@ pub struct ScheduleParameters {
     /// Whether the cells of a region are spread over the satellites in view: their handoffs over
     /// the tenure length, and the most populous regions over both headings.
     pub phase_offsets: bool,
-    /// Whether the most populous regions have their built-in [`Displacement`]s. It needs `phase_offsets`.
+    /// Whether the most populous regions have their built-in [`crate::Displacement`]s. It
+    /// needs `phase_offsets`.
     pub displacements: bool,
     /// Cells with one ancestor at this H3 resolution form a zone, and have the same tenures.
     pub zone_resolution: u8,
@@ -86,8 +88,8 @@ pub struct Schedule {
     pub(crate) hosts: Arc<[u16]>,
     pub(crate) archive_satellites: Arc<[OnceLock<[SatelliteId; 3]>]>,
     pub(crate) succession: Succession,
-    zones: Zones,
-    margin_tenures: f64,
+    pub(crate) zones: Zones,
+    pub(crate) margin_tenures: f64,
     wall_us_per_orbit_s: f64,
 }
 
@@ -113,7 +115,7 @@ impl Schedule {
             if parameters.phase_offsets { zones.maximum_phase_offset } else { 0.0 };
         let mut margin_tenures = succession.find_margin(zones.radius_km, maximum_phase_offset)?;
         if parameters.displacements {
-            margin_tenures = margin_tenures.min(find_displaced_margin(&parameters, &succession)?);
+            margin_tenures = margin_tenures.min(find_least_margin(&parameters, &succession)?);
         }
         let hosts = match parameters.host_strides {
             Some(strides) => strides.assign_hosts(&constellation, host_count as u16),
@@ -210,8 +212,20 @@ impl Schedule {
         cell: CellId,
         time: Timestamp,
     ) -> impl Iterator<Item = Tenure> + Clone {
+        self.list_tenures_with_past(cell, time, 0)
+    }
+
+    /// Returns the `past_count` tenures of `cell` before the one that contains `time`, then that one
+    /// and all following ones.
+    pub fn list_tenures_with_past(
+        &self,
+        cell: CellId,
+        time: Timestamp,
+        past_count: u32,
+    ) -> impl Iterator<Item = Tenure> + Clone {
         let origin = self.get_origin(cell);
-        (self.find_tenure_index(origin, time)..).map(move |index| self.build_tenure(origin, index))
+        let first_index = self.find_tenure_index(origin, time) - i64::from(past_count);
+        (first_index..).map(move |index| self.build_tenure(origin, index))
     }
 
     /// Returns the first three distinct usable owners of `cell` from `time` on, on distinct hosts
@@ -262,34 +276,14 @@ impl Schedule {
 
     /// Returns the heading of the owners of `cell`.
     pub fn get_heading(&self, cell: CellId) -> Heading {
-        self.get_displacement(cell).map_or_else(|| self.get_table_heading(cell), |it| it.heading)
+        if self.parameters.phase_offsets { Heading::from_cell(cell) } else { Heading::Northbound }
     }
 
-    /// Returns the displacement of the area that contains `cell`, if it has one.
-    pub fn get_displacement(&self, cell: CellId) -> Option<Displacement> {
-        self.parameters.displacements.then(|| Displacement::from_cell(cell)).flatten()
-    }
-
-    /// Returns whether the owners that `displacement` selects are visible from the whole area around
-    /// `centre`, throughout their tenures.
-    pub fn allows_displacement(&self, centre: Location, displacement: &Displacement) -> bool {
-        self.succession.find_displaced_margin(centre, AREA_RADIUS_KM, displacement).is_some()
-    }
-
-    /// Returns the position that `cell` would have with `heading`, in planes and tenures. At any
-    /// time, a satellite owns the cells of its heading within one unit square of these coordinates.
+    /// Returns the position that `cell` would have with `heading` and no displacement, in planes and
+    /// tenures. At any time, a satellite owns such cells within one unit square of these coordinates.
     pub fn get_coordinates(&self, cell: CellId, heading: Heading) -> [f64; 2] {
         let origin = self.compute_origin(cell, heading, self.get_maximum_phase_offset());
         self.succession.get_square_coordinates(origin)
-    }
-
-    /// Returns the plane and tenure coordinates of `location` at orbit time zero, without offsets.
-    pub fn get_overhead_coordinates(&self, location: Location, heading: Heading) -> [f64; 2] {
-        self.succession.get_origin(location, heading, 0.0).get_coordinates()
-    }
-
-    fn get_table_heading(&self, cell: CellId) -> Heading {
-        if self.parameters.phase_offsets { Heading::from_cell(cell) } else { Heading::Northbound }
     }
 
     fn get_maximum_phase_offset(&self) -> f64 {
@@ -297,13 +291,12 @@ impl Schedule {
     }
 
     fn get_origin(&self, cell: CellId) -> CellOrigin {
+        let heading = self.get_heading(cell);
         let Some(displacement) = self.get_displacement(cell) else {
-            let heading = self.get_table_heading(cell);
             return self.compute_origin(cell, heading, self.get_maximum_phase_offset());
         };
         let maximum_phase_offset = self.zones.get_displaced_phase_offset(self.get_constellation());
-        self.compute_origin(cell, displacement.heading, maximum_phase_offset)
-            .apply_displacement(displacement)
+        self.compute_origin(cell, heading, maximum_phase_offset).apply_displacement(displacement)
     }
 
     fn compute_origin(
@@ -323,7 +316,7 @@ impl Schedule {
     }
 
     fn find_tenure_index(&self, origin: CellOrigin, time: Timestamp) -> i64 {
-        // Boundaries are rounded to microseconds, so the estimate can be off by one next to them.
+        // Boundaries are rounded, so the estimate can be off by one next to them.
         let estimate = self.succession.get_tenure_index(origin, self.get_orbit_time_s(time));
         estimate - i64::from(time < self.get_start(origin, estimate))
             + i64::from(time >= self.get_start(origin, estimate + 1))
@@ -340,26 +333,4 @@ impl Schedule {
             end: self.get_start(origin, tenure_index + 1),
         }
     }
-}
-
-/// Returns the least visibility margin of the displaced areas, in tenures.
-fn find_displaced_margin(
-    parameters: &ScheduleParameters,
-    succession: &Succession,
-) -> Result<f64, ParameterError> {
-    if !parameters.phase_offsets {
-        return Err(ParameterError(
-            "`displacements = true` needs `phase_offsets = true`".to_owned(),
-        ));
-    }
-    Displacement::list_all().iter().try_fold(f64::INFINITY, |least, (centre, displacement)| {
-        let centre = Location::from_cell(*centre).unwrap_or_default();
-        let margin = succession.find_displaced_margin(centre, AREA_RADIUS_KM, displacement);
-        margin.map(|margin| margin.min(least)).ok_or_else(|| {
-            ParameterError(format!(
-                "the displaced owners of {centre} would be out of view during their tenures: set \
-                 `displacements = false`, or lower `constellation.minimum_elevation_degrees`"
-            ))
-        })
-    })
 }

@@ -18,6 +18,7 @@ use std::f64::consts::TAU;
 use zimra_protocol::SatelliteId;
 
 use crate::ephemeris::{Direction, EARTH_RADIUS_KM, EARTH_ROTATION_RAD_PER_S, Ephemeris};
+use crate::zones::AREA_RADIUS_KM;
 use crate::{Displacement, Heading, Location, ParameterError};
 
 /// The visibility margins to try, in tenures.
@@ -28,16 +29,12 @@ const START_ITERATION_COUNT: usize = 3;
 /// A cell's coordinates at orbit time zero.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CellOrigin {
-    plane: f64,
-    tenure: f64,
+    pub(crate) plane: f64,
+    pub(crate) tenure: f64,
     displacement: Option<Displacement>,
 }
 
 impl CellOrigin {
-    pub(crate) fn get_coordinates(self) -> [f64; 2] {
-        [self.plane, self.tenure]
-    }
-
     pub(crate) fn apply_displacement(self, displacement: Displacement) -> Self {
         let plane = self.plane + displacement.get_plane_offset();
         Self { plane, displacement: Some(displacement), ..self }
@@ -180,15 +177,15 @@ impl Succession {
     }
 
     /// Returns the largest of [`MARGINS`] for which the owners that `displacement` selects are
-    /// visible within `radius_km` of `centre`.
+    /// visible from the whole area around `centre`.
     pub(crate) fn find_displaced_margin(
         &self,
         centre: Location,
-        radius_km: f64,
+        heading: Heading,
         displacement: &Displacement,
     ) -> Option<f64> {
-        let minimum_cosine = self.get_minimum_cosine(radius_km);
-        let get_cosine = self.build_cosine_function(centre, displacement.heading);
+        let minimum_cosine = self.get_minimum_cosine(AREA_RADIUS_KM);
+        let get_cosine = self.build_cosine_function(centre, heading);
         let planes_per_tenure = self.planes_per_s / self.tenures_per_s;
         // The footprint is convex, so the extremes are at the knots and at the changes of plane.
         let knots =

@@ -104,9 +104,9 @@ impl AdminClient {
         let schedule = &self.cluster.schedule;
         let find_group =
             |reports: &Reports| summarize_groups(reports, schedule).remove(&GroupName::Cell(cell));
-        let previous_tenure = Timestamp::from(SystemTime::now()) - schedule.get_tenure_length();
-        let tenures = schedule.list_tenures(cell, previous_tenure).take(LIKELY_REPLICA_COUNT);
-        let likely_replicas = tenures.map(|tenure| tenure.owner).collect();
+        let tenures = schedule.list_tenures_with_past(cell, SystemTime::now().into(), 1);
+        let likely_replicas =
+            tenures.take(LIKELY_REPLICA_COUNT).map(|tenure| tenure.owner).collect();
         let mut reports = self.fetch_reports(likely_replicas, ReplicaFilter::Cell(cell)).await;
         for _ in 0..RECHECK_COUNT {
             if find_group(&reports).is_some_and(|group| group.is_available()) {

@@ -1,282 +1,178 @@
-//! Prints `data/displacements.csv`.
+//! Prints `data/displacements.csv`: for each area of a populous region, the owners in view that
+//! spread the whole peak most evenly.
+//!
+//! `cargo run --release -p zimra-orbit --example fit_displacements -- LIMIT SEED`
+//!
+//! Simulated annealing minimizes a cost that rises with each satellite's sessions, and steeply above
+//! `LIMIT`. It keeps the headings of `data/southbound.csv`.
 
-#[path = "../areas/mod.rs"]
-mod areas;
 mod loads;
 #[path = "../population/mod.rs"]
 mod population;
 
+use std::collections::BTreeMap;
 use std::error::Error;
 
+use h3o::CellIndex;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use zimra_orbit::{Displacement, Heading, Location, Schedule, ScheduleParameters};
+use zimra_protocol::CellId;
 
-use crate::areas::Area;
 use crate::loads::Loads;
 
 const KNOT_COUNT: usize = Displacement::KNOT_COUNT;
+/// The largest difference between consecutive knots. It keeps a tenure within a tenth of the mean.
+const MAX_KNOT_STEP_PERCENT: u8 = 50;
+/// Keeps an area with the satellites overhead unless that matters, because each further owner has a
+/// fixed cost.
+const DISPLACED_AREA_COST: f64 = 40.0;
 const ROUND_COUNT: u32 = 40;
+const MOVES_PER_ROUND: u32 = 200_000;
+/// The temperatures for each session of the moved area, so that large and small areas cool together.
+const FIRST_TEMPERATURE: f64 = 5.0;
+const LAST_TEMPERATURE: f64 = 0.003;
 
-fn env(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-
-struct Site {
+/// The cells with one ancestor at [`Heading::RESOLUTION`].
+struct Area {
+    centre_cell: CellId,
     centre: Location,
-    /// The coordinates for each heading.
-    coordinates: [[f64; 2]; 2],
-    /// The area's offset in a schedule without displacements.
-    initial: Displacement,
-    displacement: Displacement,
+    heading: Heading,
+    coordinates: [f64; 2],
+    /// An integer, so that a load returns exactly to its value when a move is undone.
+    session_count: f64,
+    /// The equivalent of the phase offset that the area has if it is not displaced.
+    phase_offset: Displacement,
+    displacement: Option<Displacement>,
 }
 
 struct Search {
     schedule: Schedule,
-    areas: Vec<Area>,
-    sites: Vec<Site>,
     loads: Loads,
-    load_price: f64,
-    displaced_cost: f64,
-    south_cost: f64,
-    max_step: i8,
-    flip_share: f64,
-    is_constant: bool,
+    random: StdRng,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let mut random = StdRng::seed_from_u64(env("SEED", 1.0) as u64);
-    let schedule = Schedule::new(ScheduleParameters { zone_resolution: 3, ..Default::default() })?;
-    let areas = areas::build_areas(&population::list_cells());
-    let sites = areas
-        .iter()
-        .map(|area| {
-            let centre = areas::get_centre(area.index);
-            let heading = schedule.get_heading(centre.to_cell());
-            let coordinates = [Heading::Northbound, Heading::Southbound]
-                .map(|it| schedule.get_overhead_coordinates(centre, it));
-            let offset = schedule.get_coordinates(centre.to_cell(), heading)[1]
-                - schedule.get_overhead_coordinates(centre, heading)[1];
-            let initial = Displacement {
-                slot_percents: [(offset * 100.0) as i8; KNOT_COUNT],
-                ..Displacement::from_heading(heading)
-            };
-            Site { centre, coordinates, initial, displacement: initial }
-        })
-        .collect();
-    let mut search = Search {
-        schedule,
-        areas,
-        sites,
-        loads: Loads::new(env("THRESHOLD", 30e3) as f32),
-        load_price: env("PRICE", 1000.0),
-        displaced_cost: env("DISPLACED", 5.0),
-        south_cost: env("SOUTH", 0.15),
-        max_step: env("STEP", 50.0) as i8,
-        flip_share: env("FLIP", 0.1),
-        is_constant: env("CONSTANT", 0.0) > 0.0,
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [limit, seed] = &arguments[..] else {
+        return Err("expected LIMIT SEED".into());
     };
-    let mut load_cost: f64 = (0..search.areas.len()).map(|it| search.add_area(it, 1.0)).sum();
-    let weights = search.areas.iter().map(|area| {
-        let near: f64 = area.disc.iter().map(|it| search.areas[*it].session_count).sum();
-        if near < 15_000.0 { 0.0 } else { (area.session_count + 3.0).sqrt() }
-    });
-    let weights = WeightedIndex::new(weights)?;
-    let (first, last) = (env("T0", 0.5), env("T1", 0.003));
+    let zone_resolution = Heading::RESOLUTION.into();
+    let mut search = Search {
+        schedule: Schedule::new(ScheduleParameters { zone_resolution, ..Default::default() })?,
+        loads: Loads::new(limit.parse()?),
+        random: StdRng::seed_from_u64(seed.parse()?),
+    };
+    let mut areas = build_areas(&search.schedule);
+    let mut cost: f64 = areas.iter().map(|area| search.add_area(area, 1.0)).sum();
+    let weights = WeightedIndex::new(areas.iter().map(|area| area.session_count.sqrt()))?;
     for round in 0..=ROUND_COUNT {
-        let temperature = first * (last / first).powf(f64::from(round) / f64::from(ROUND_COUNT));
-        for _ in 0..env("MOVES", 100e3) as u32 {
-            load_cost += search.try_move(random.sample(&weights), temperature, &mut random);
+        let progress = f64::from(round) / f64::from(ROUND_COUNT);
+        let temperature = FIRST_TEMPERATURE * (LAST_TEMPERATURE / FIRST_TEMPERATURE).powf(progress);
+        for _ in 0..MOVES_PER_ROUND {
+            let index = search.random.sample(&weights);
+            cost += search.try_move(&mut areas[index], temperature);
         }
-        if round % 10 == 0 {
-            let south = || {
-                (0..search.areas.len())
-                    .filter(|it| search.sites[*it].displacement.heading == Heading::Southbound)
-            };
-            let border: f64 = south()
-                .flat_map(|it| &search.areas[it].border_costs)
-                .filter(|(o, _)| search.sites[**o].displacement.heading == Heading::Northbound)
-                .map(|it| it.1)
-                .sum();
-            eprintln!(
-                "round {round}: peak {:.0} total {load_cost:.0} border {border:.0} south {:.0} rows {}",
-                search.loads.find_peak(),
-                south().map(|it| search.areas[it].session_count).sum::<f64>(),
-                search.sites.iter().filter(|it| it.displacement != it.initial).count()
-            );
-        }
+        eprintln!("round {round}: {:.0} sessions, cost {cost:.0}", search.loads.find_peak());
     }
-    let mut top: Vec<_> = (0..search.areas.len())
-        .filter(|it| search.areas[*it].session_count > 8000.0)
-        .map(|it| {
-            let s = &search.sites[it];
-            search.loads.seen = 0.0;
-            search.loads.add_sessions(
-                s.coordinates[usize::from(s.displacement.heading == Heading::Southbound)],
-                &s.displacement,
-                0.0,
-            );
-            (
-                search.loads.seen as u32,
-                search.areas[it].session_count as u32,
-                format!("{:.1},{:.1} {:?}", s.centre.latitude, s.centre.longitude, s.displacement),
-            )
-        })
-        .collect();
-    top.sort();
-    if env("TOP", 0.0) > 0.0 {
-        for it in top.iter().rev().take(40) {
-            eprintln!("{it:?}");
-        }
-    }
-    println!(
-        "cell,heading,plane,{}",
-        Vec::from_iter((0..KNOT_COUNT).map(|it| format!("slot_{it}"))).join(",")
-    );
-    for (area, site) in search.areas.iter().zip(&search.sites) {
-        let Displacement { heading, plane_percent, slot_percents } = site.displacement;
-        if site.displacement != site.initial {
-            let heading = if heading == Heading::Southbound { 'S' } else { 'N' };
-            println!(
-                "{},{heading},{plane_percent},{}",
-                area.index,
-                slot_percents.map(|it| it.to_string()).join(",")
-            );
-        }
+    let knot_names = Vec::from_iter((0..KNOT_COUNT).map(|knot| format!("slot_{knot}")));
+    println!("cell,plane,{}", knot_names.join(","));
+    for area in areas {
+        let Some(Displacement { plane_percent, slot_percents }) = area.displacement else {
+            continue;
+        };
+        let index = CellIndex::try_from(area.centre_cell.to_h3())?.parent(Heading::RESOLUTION);
+        let index = index.expect("an area is coarser than a cell");
+        println!("{index},{plane_percent},{}", slot_percents.map(|it| it.to_string()).join(","));
     }
     Ok(())
 }
 
-impl Search {
-    fn try_move(&mut self, index: usize, temperature: f64, random: &mut StdRng) -> f64 {
-        let changes = self.draw_changes(index, random);
-        let (mut cost, mut previous) = (0.0, Vec::new());
-        for (index, displacement) in changes {
-            previous.push((index, self.sites[index].displacement));
-            cost += self.set_displacement(index, displacement);
-        }
-        let weight: f64 =
-            previous.iter().map(|(it, _)| self.areas[*it].session_count + 50.0).fold(0.0, f64::max);
-        if cost > -temperature * weight * random.random::<f64>().ln() {
-            for (index, displacement) in previous {
-                self.set_displacement(index, displacement);
-            }
-            return 0.0;
-        }
-        cost
+/// Returns the populated areas, sorted and not displaced.
+fn build_areas(schedule: &Schedule) -> Vec<Area> {
+    let mut session_counts = BTreeMap::<CellId, f64>::new();
+    for (cell, session_count) in population::list_cells() {
+        *session_counts.entry(schedule.get_zone(cell)).or_default() += session_count;
     }
-
-    fn draw_changes(&self, index: usize, random: &mut StdRng) -> Vec<(usize, Displacement)> {
-        let (site, disc) = (&self.sites[index], &self.areas[index].disc);
-        if random.random_bool(self.flip_share) {
-            let size = 1 + (random.random::<f64>().powi(6) * disc.len() as f64) as usize;
-            let heading = site.displacement.heading;
-            let changed =
-                disc[..size].iter().filter(|it| self.sites[**it].displacement.heading == heading);
-            let mut changes = Vec::new();
-            for &it in changed {
-                let mut flipped = reverse_heading(self.sites[it].displacement);
-                if random.random_bool(0.3) {
-                    flipped = Displacement::from_heading(flipped.heading);
-                }
-                if flipped.heading == self.sites[it].initial.heading && random.random_bool(0.3) {
-                    flipped = self.sites[it].initial;
-                }
-                changes.push((it, flipped));
-            }
-            changes.retain(|(it, displacement)| self.is_valid(*it, displacement));
-            return changes;
+    let build_area = |(centre_cell, session_count): (CellId, f64)| {
+        let centre = Location::from_cell(centre_cell).expect("the population has valid cells");
+        let heading = schedule.get_heading(centre_cell);
+        let coordinates = schedule.get_overhead_coordinates(centre, heading);
+        let offset = schedule.get_coordinates(centre_cell, heading)[1] - coordinates[1];
+        let slot_percents = [(offset * 100.0).round() as i8; KNOT_COUNT];
+        Area {
+            centre_cell,
+            centre,
+            heading,
+            coordinates,
+            session_count: session_count.ceil(),
+            phase_offset: Displacement { plane_percent: 0, slot_percents },
+            displacement: None,
         }
-        for _ in 0..8 {
-            let mut next = site.displacement;
-            let scale = 2.0 * 30.0_f64.powf(random.random());
-            let step = (scale * random.random_range(-1.0..1.0)).round() as i8;
-            match random.random_range(0..20) {
-                0 => next = Displacement { heading: next.heading, ..site.initial },
-                1 => {
-                    // Jump to an extreme.
-                    next.slot_percents = next.slot_percents.map(|it| -it);
-                }
-                2..=5 => {
-                    next.plane_percent = next
-                        .plane_percent
-                        .saturating_add(if env("NOPLANE", 0.0) > 0.0 { 0 } else { step / 4 });
-                    if !self.is_constant {
-                        next.slot_percents[0] =
-                            next.slot_percents[0].saturating_add(random.random_range(-10..=10));
-                    }
-                }
-                _ => {
-                    let first = random.random_range(0..KNOT_COUNT);
-                    let count = if self.is_constant {
-                        KNOT_COUNT
-                    } else {
-                        1 + (random.random::<f64>().powi(2) * KNOT_COUNT as f64) as usize
-                    };
-                    for knot in first..first + count {
-                        let value = &mut next.slot_percents[knot % KNOT_COUNT];
-                        *value = value.saturating_add(step).max(-127);
-                    }
-                }
-            }
-            if next != site.displacement && self.is_valid(index, &next) {
-                return vec![(index, next)];
-            }
-        }
-        Vec::new()
-    }
-
-    fn is_valid(&self, index: usize, displacement: &Displacement) -> bool {
-        let (site, knots) = (&self.sites[index], displacement.slot_percents);
-        *displacement == site.initial
-            || (0..KNOT_COUNT)
-                .all(|it| knots[it].abs_diff(knots[(it + 1) % KNOT_COUNT]) <= self.max_step as u8)
-                && self.schedule.allows_displacement(site.centre, displacement)
-    }
-
-    fn set_displacement(&mut self, index: usize, displacement: Displacement) -> f64 {
-        let mut cost = self.add_area(index, -1.0);
-        let previous = std::mem::replace(&mut self.sites[index].displacement, displacement);
-        cost += self.add_area(index, 1.0);
-        if previous.heading != displacement.heading {
-            for (other, border_cost) in &self.areas[index].border_costs {
-                let is_border = self.sites[*other].displacement.heading != displacement.heading;
-                cost += if is_border { *border_cost } else { -border_cost };
-            }
-        }
-        cost
-    }
-
-    fn add_area(&mut self, index: usize, sign: f64) -> f64 {
-        let (site, session_count) = (&self.sites[index], self.areas[index].session_count.round());
-        let is_southbound = site.displacement.heading == Heading::Southbound;
-        let mut cost = 0.0;
-        if is_southbound {
-            cost += sign * (2.0 + self.south_cost * session_count);
-        }
-        if site.displacement != site.initial {
-            cost += sign * self.displaced_cost;
-        }
-        if session_count > 0.0 {
-            cost += self.load_price
-                * self.loads.add_sessions(
-                    site.coordinates[usize::from(is_southbound)],
-                    &site.displacement,
-                    (sign * session_count) as f32,
-                );
-        }
-        cost
-    }
+    };
+    session_counts.into_iter().map(build_area).collect()
 }
 
-/// Returns the mirror image of `displacement`, whose owners are as near.
-fn reverse_heading(displacement: Displacement) -> Displacement {
-    let heading = match displacement.heading {
-        Heading::Northbound => Heading::Southbound,
-        Heading::Southbound => Heading::Northbound,
-    };
-    let slot_percents =
-        std::array::from_fn(|it| -displacement.slot_percents[(KNOT_COUNT - it) % KNOT_COUNT]);
-    Displacement { heading, plane_percent: -displacement.plane_percent, slot_percents }
+impl Search {
+    /// Changes the displacement of `area` at random, or not. Returns the change of the cost.
+    fn try_move(&mut self, area: &mut Area, temperature: f64) -> f64 {
+        let (previous, next) = (area.displacement, self.draw_displacement(area));
+        if next == previous || next.is_some_and(|it| !self.is_valid(area, &it)) {
+            return 0.0;
+        }
+        let cost = self.set_displacement(area, next);
+        if cost <= -temperature * area.session_count * self.random.random::<f64>().ln() {
+            return cost;
+        }
+        self.set_displacement(area, previous);
+        0.0
+    }
+
+    fn draw_displacement(&mut self, area: &Area) -> Option<Displacement> {
+        let random = &mut self.random;
+        let mut next = area.displacement.unwrap_or(area.phase_offset);
+        let knots = &mut next.slot_percents;
+        let step = (2.0 * 30.0_f64.powf(random.random()) * random.random_range(-1.0..1.0)) as i8;
+        match random.random_range(0..20) {
+            0 => return None,
+            1 => *knots = knots.map(i8::saturating_neg),
+            2..=5 => {
+                // The first knot limits the plane offset, because the plane changes there.
+                next.plane_percent = next.plane_percent.saturating_add(step / 4);
+                knots[0] = knots[0].saturating_add(random.random_range(-10..=10));
+            }
+            _ => {
+                let first = random.random_range(0..KNOT_COUNT);
+                let count = 1 + (random.random::<f64>().powi(2) * KNOT_COUNT as f64) as usize;
+                for knot in (first..first + count).map(|knot| knot % KNOT_COUNT) {
+                    knots[knot] = knots[knot].saturating_add(step);
+                }
+            }
+        }
+        Some(next)
+    }
+
+    fn is_valid(&self, area: &Area, displacement: &Displacement) -> bool {
+        let knots = displacement.slot_percents;
+        let get_step = |knot: usize| knots[knot].abs_diff(knots[(knot + 1) % KNOT_COUNT]);
+        (0..KNOT_COUNT).all(|knot| get_step(knot) <= MAX_KNOT_STEP_PERCENT)
+            && self.schedule.allows_displacement(area.centre, area.heading, displacement)
+    }
+
+    /// Returns the change of the cost.
+    fn set_displacement(&mut self, area: &mut Area, displacement: Option<Displacement>) -> f64 {
+        let removal_cost = self.add_area(area, -1.0);
+        area.displacement = displacement;
+        removal_cost + self.add_area(area, 1.0)
+    }
+
+    /// Adds `area` to the loads, or removes it if `sign` is negative. Returns the change of the cost.
+    fn add_area(&mut self, area: &Area, sign: f64) -> f64 {
+        let displacement = area.displacement.unwrap_or(area.phase_offset);
+        let session_count = (sign * area.session_count) as f32;
+        let load_cost =
+            self.loads.add_sessions(area.heading, area.coordinates, &displacement, session_count);
+        load_cost + area.displacement.map_or(0.0, |_| sign * DISPLACED_AREA_COST)
+    }
 }

@@ -1,4 +1,4 @@
-//! Cells with southbound owners beside cells with northbound ones, alone and in zones.
+//! Cells with southbound owners beside cells with northbound ones, alone, in zones and displaced.
 
 use std::sync::Arc;
 
@@ -12,16 +12,28 @@ const COORDINATES: [(f64, f64); 4] =
 
 #[test]
 fn promises_hold_between_headings_and_within_zones() {
+    assert_promises_hold(false);
+}
+
+#[test]
+fn promises_hold_with_displaced_owners() {
+    assert_promises_hold(true);
+}
+
+fn assert_promises_hold(has_displacements: bool) {
     let locations = COORDINATES.map(|(latitude, longitude)| Location::new(latitude, longitude));
     for zone_resolution in [5, 3] {
         assert_seeds_pass(6, |parameters| {
             let config = Arc::make_mut(&mut parameters.config);
             (config.phase_offsets, config.zone_resolution) = (true, zone_resolution);
+            config.displacements = Some(has_displacements);
             parameters.locations = locations.iter().flatten().copied().collect();
             let schedule = config.build_schedule().unwrap();
             let headings =
                 [0, 3].map(|it| schedule.get_heading(parameters.locations[it].to_cell()));
             assert_eq!(headings, [Heading::Southbound, Heading::Northbound]);
+            let displacement = schedule.get_displacement(parameters.locations[0].to_cell());
+            assert_eq!(displacement.is_some(), has_displacements);
         });
     }
 }

@@ -111,6 +111,7 @@ impl HostArguments {
                 restore_generation: cluster.config.restore_generation,
                 host_generations: cluster.config.host_generations.clone(),
                 host_strides: profile.host_strides.or(cluster.config.host_strides),
+                displacements: profile.displacements.or(cluster.config.displacements),
                 epoch_unix_ms,
                 start_offset_s,
                 base_port,

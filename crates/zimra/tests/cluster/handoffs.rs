@@ -7,7 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use zimra_config::DataDirectory;
-use zimra_orbit::{Heading, Location};
+use zimra_orbit::{Heading, Location, Schedule};
+use zimra_protocol::CellId;
 
 use crate::harness::{DHAKA, Environment, Server, wait_until};
 use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
@@ -127,33 +128,55 @@ fn r28_cell_returns_to_its_scheduled_owner_after_a_stop_of_half_an_orbit() {
 /// Without phase offsets, Mumbai has the northbound owners that it had before version 0.4.0.
 #[test]
 fn cells_move_to_southbound_owners_and_other_workers_with_their_data() {
+    let (schedule, cell) = check_schedule_change(
+        "phase_offsets = false",
+        &[
+            ("phase_offsets = false", "phase_offsets = true"),
+            ("zone_resolution = 5", "zone_resolution = 3"),
+        ],
+    );
+    assert_eq!(schedule.get_heading(cell), Heading::Southbound);
+}
+
+#[test]
+fn cells_move_to_displaced_owners_with_their_data() {
+    let (schedule, cell) = check_schedule_change(
+        "zone_resolution = 3",
+        &[("displacements = false", "displacements = true")],
+    );
+    assert!(schedule.get_displacement(cell).is_some());
+}
+
+/// Writes in Mumbai with `profile_line`, restarts with `replacements` in cluster.toml, and reads back.
+/// Returns the new schedule and Mumbai's cell.
+fn check_schedule_change(profile_line: &str, replacements: &[(&str, &str)]) -> (Schedule, CellId) {
     const MUMBAI: &str = "19.07,72.88";
     let environment = Environment::new();
-    environment.extend_profile("phase_offsets = false");
+    environment.extend_profile(profile_line);
     let (lagos, mumbai) = (environment.start_cluster(""), environment.start_terminal(MUMBAI));
     let (mut ada, mut meera) = (User::sign_up(&lagos, "ada"), User::sign_up(&mumbai, "meera"));
     let mut conversation = Conversation::create(&meera, &ada);
     conversation.send_message(&meera);
-    meera.post("/v1/posts", "first", json!({"text": "northbound"}));
+    meera.post("/v1/posts", "first", json!({"text": "before"}));
     drop((mumbai, lagos.stop(Signal::TERM)));
 
-    let path = "zimra-data/cluster.toml";
-    environment.edit_file(path, "phase_offsets = false", "phase_offsets = true");
-    environment.edit_file(path, "zone_resolution = 5", "zone_resolution = 3");
+    for (old, new) in replacements {
+        environment.edit_file("zimra-data/cluster.toml", old, new);
+    }
     let _lagos = resume_cluster(&environment, &mut ada);
     let mumbai = environment.start_terminal(MUMBAI);
     meera.set_terminal(&mumbai);
     let config = DataDirectory::new(environment.get_path("zimra-data")).load_config().unwrap();
     let (schedule, cell) =
         (config.build_schedule().unwrap(), MUMBAI.parse::<Location>().unwrap().to_cell());
-    assert_eq!(schedule.get_heading(cell), Heading::Southbound);
     wait_until("the scheduled owner holds the lease", || {
         let holder = environment.get_status(&format!("--at {MUMBAI}"))["owner"]["id"].clone();
         holder == schedule.get_tenure(cell, SystemTime::now().into()).owner.0
     });
     conversation.send_message_with_retries(&meera);
     conversation.check_history(&ada);
-    assert_eq!(list_texts(&meera.get("/v1/feed")), ["northbound"]);
+    assert_eq!(list_texts(&meera.get("/v1/feed")), ["before"]);
+    (schedule, cell)
 }
 
 /// Returns an account of `home` that uses the terminal `far`, and the path of a group in the cell

@@ -105,9 +105,8 @@ impl Search {
 /// because they accept replicas although the cell has left them.
 fn list_previous_owners(schedule: &Schedule, now: Now, target: Target) -> Vec<SatelliteId> {
     let Target::Cell(cell) = target else { return Vec::new() };
-    let start = now.wall - schedule.get_tenure_length() * PREVIOUS_OWNER_COUNT;
-    let tenures = schedule.list_tenures(cell, start).take(PREVIOUS_OWNER_COUNT as usize);
-    tenures.map(|tenure| tenure.owner).collect()
+    let tenures = schedule.list_tenures_with_past(cell, now.wall, PREVIOUS_OWNER_COUNT);
+    tenures.take(PREVIOUS_OWNER_COUNT as usize).map(|tenure| tenure.owner).collect()
 }
 
 /// Asks `worker` of each of `satellites` to report to `caller` what it knows about `target`.
