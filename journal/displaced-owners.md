@@ -31,7 +31,7 @@ about 5% between fits of one kind. A host's work counts a cell's three voters wi
 | The same, with five times the price of load | 59,936; 79,041 | 231 | 17.6% | 4.18%; 5.55% |
 | **Both, with a steep cost above 80,000** (chosen) | **68,592; 81,103** | 180 | 7.0% | 4.29%; 5.85% |
 
-Refitting the headings (commit PROTOTYPE) hardly helps the hosts. It adds 14-28% more owners, and more neighbours whose sends take 200-320 ms, so I kept the headings.
+Refitting the headings (commit e7845fb3) hardly helps the hosts. It adds 14-28% more owners, and more neighbours whose sends take 200-320 ms, so I kept the headings.
 
 | Busiest host's share: mean; maximum | Before | Displaced | Before, worst host lost | Displaced, worst host lost |
 |--:|--:|--:|--:|--:|
