@@ -163,7 +163,7 @@ impl Cluster {
         satellites.filter(|satellite| self.schedule.get_host(*satellite) == host).collect()
     }
 
-    fn new(root: &Path, config: ClusterConfig) -> Result<Self> {
+    pub(crate) fn new(root: &Path, config: ClusterConfig) -> Result<Self> {
         config.validate()?;
         Ok(Self {
             directory: DataDirectory::new(path::absolute(root)?),
@@ -190,7 +190,7 @@ impl Cluster {
         }
     }
 
-    fn save_config(&self) -> Result<()> {
+    pub(crate) fn save_config(&self) -> Result<()> {
         write_atomically(&self.directory.get_config_path(), self.config.to_toml().as_bytes())
     }
 }

@@ -4,7 +4,9 @@
 //! - [`Launcher`] runs one host's satellites as child processes and restarts them.
 //! - [`AdminClient`] sends admin requests. On top of them it reports a [`ClusterStatus`] or a
 //!   [`CellStatus`], injects a [`FaultKind`], drains hosts, retires satellites and overrides recovery.
+//! - [`Backup`] restores what [`AdminClient::create_backup`] has written.
 
+mod backup;
 mod client;
 mod cluster;
 mod drain;
@@ -22,6 +24,7 @@ mod slots;
 mod status;
 mod upgrade;
 
+pub use backup::{Backup, BackupOptions, BackupProgress, BackupSummary};
 pub use client::AdminClient;
 pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};

@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
+use zimra_config::ClusterConfig;
 use zimra_protocol::STRICT_GENERATION_FLAG;
 
 use crate::{AdminClient, Cluster, ClusterStatus};
@@ -52,10 +53,15 @@ impl AdminClient {
             bail!("satellite {satellite} is running: stop every host first");
         }
         let mut config = (*self.cluster.config).clone();
-        let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
-        config.restore_generation = select_next_generation(previous)? | STRICT_GENERATION_FLAG;
+        config.restore_generation = select_restore_generation(&config)?;
         self.cluster.update_config(config)
     }
+}
+
+/// Returns the `restore_generation` for data that was written with `config`.
+pub(crate) fn select_restore_generation(config: &ClusterConfig) -> Result<u64> {
+    let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
+    Ok(select_next_generation(previous)? | STRICT_GENERATION_FLAG)
 }
 
 /// Returns the time, because a counter would repeat a generation after a restore of `cluster.toml`.

@@ -68,6 +68,11 @@ impl DataDirectory {
         self.get_satellites_directory().join("slots")
     }
 
+    /// Returns the path of the file with the number of the backup that `zimra restore` wrote here.
+    pub fn get_restore_record_path(&self) -> PathBuf {
+        self.get_satellites_directory().join("restored-backup")
+    }
+
     /// Returns the directory that is the disk of `satellite`.
     pub fn get_satellite_directory(&self, satellite: SatelliteId) -> PathBuf {
         self.get_satellites_directory().join(satellite.to_string())

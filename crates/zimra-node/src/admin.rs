@@ -99,13 +99,21 @@ struct Admin {
 impl Admin {
     fn handle_request(&mut self, requester: Requester, request: AdminRequest) {
         let result = match request {
-            AdminRequest::GetStatus(_) | AdminRequest::Core(_)
+            AdminRequest::GetStatus(_) | AdminRequest::Core(_) | AdminRequest::Backup(_)
                 if self.pending.len() >= MAX_PENDING_REQUEST_COUNT =>
             {
                 Err(ErrorCode::Overloaded.into())
             }
             AdminRequest::GetStatus(filter) => return self.collect_status(requester, filter),
             AdminRequest::Core(request) => return self.forward_request(requester, request),
+            AdminRequest::Backup(request) => {
+                let id = self.add_pending(requester, 1, AdminResponse::Done);
+                let satellite = self.satellite.clone();
+                return self.satellite.handle_backup_request(request, move |result| {
+                    let result = result.map(AdminResponse::Backup);
+                    satellite.start_admin().send_message(Message::CoreReply { id, result });
+                });
+            }
             AdminRequest::ListLeaseEvents { since } => {
                 Ok(AdminResponse::LeaseEvents(self.satellite.lease_events.list_events(since)))
             }

@@ -14,6 +14,7 @@
 //! | `wal` | commits the log batches of all workers together |
 //! | `wal-deletion` | deletes log segments, and then ends |
 //! | `slots` | stores a change of the slot table, and then ends |
+//! | `snapshot` | links the files for a backup, and ends when it has deleted the links |
 //! | `admin` | serves operators |
 //! | `password-hash`, `archive`, `cleanup` | run the cores' blocking jobs |
 //!
@@ -22,6 +23,7 @@
 
 mod admin;
 mod arenas;
+mod backup;
 mod clock;
 mod event_loop;
 mod faults;
@@ -73,6 +75,7 @@ pub fn run(
     );
     let (threads, failures) = Threads::new();
     let (satellite, records) = Satellite::open(directory, cluster, id, threads)?;
+    satellite.resume_snapshots()?;
     satellite.start_initial_workers(records);
     let listener = bind_listener(&satellite)?;
     if let Err(error) = liveness::start_probes(&satellite) {

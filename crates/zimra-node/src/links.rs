@@ -53,7 +53,9 @@ impl Links {
     /// Passes the received frames to their workers.
     pub(crate) fn forward_input(&mut self) {
         for event in self.endpoint.drain_events() {
-            if let Event::PeerFrame { from, worker, frame } = event
+            if let Event::BackupNumber(backup_number) = event {
+                self.satellite.observe_backup_number(backup_number);
+            } else if let Event::PeerFrame { from, worker, frame } = event
                 && let Some(frames) = self.frames_by_worker.get_mut(usize::from(worker))
             {
                 frames.push(worker::Message::Input(Input::PeerFrame { from, frame }));
@@ -95,6 +97,7 @@ impl Links {
                 Message::Components(components) => arrivals.push(*components),
             }
         }
+        self.endpoint.set_backup_number(self.satellite.backups.get_frame_number());
         self.endpoint.flush_output();
     }
 }

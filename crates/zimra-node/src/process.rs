@@ -64,7 +64,8 @@ fn measure_directory_bytes(directory: &Path) -> Option<u64> {
         if metadata.is_dir() {
             measure_directory_bytes(&entry.path())
         } else {
-            Some(metadata.blocks() * STAT_BLOCK_BYTES)
+            // A snapshot's links share their blocks.
+            Some(metadata.blocks() * STAT_BLOCK_BYTES / metadata.nlink().max(1))
         }
     });
     Some(sizes.sum())

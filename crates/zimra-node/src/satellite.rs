@@ -18,6 +18,7 @@ use zimra_storage::{
 use zimra_transport::{Credential, Network, Role};
 
 use crate::admin;
+use crate::backup::Backups;
 use crate::clock::Clock;
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
@@ -63,6 +64,7 @@ pub(crate) struct Satellite {
     /// By worker.
     pub(crate) sync_progress: Arc<[SyncProgress]>,
     pub(crate) archive: Arc<ArchiveStore>,
+    pub(crate) backups: Backups,
     pub(crate) clock: Clock,
     pub(crate) jobs: JobPools,
     pub(crate) threads: Threads,
@@ -100,14 +102,17 @@ impl Satellite {
             (TAIL_AGES_PER_VERIFICATION * u64::from(cluster.archive_tail_age_s))
                 .clamp(MIN_VERIFICATION_INTERVAL_S, MAX_VERIFICATION_INTERVAL_S),
         );
-        let media = Arc::new(MediaFiles::open(directory.get_path())?);
+        let media = Arc::new(
+            MediaFiles::open(directory.get_path())?
+                .with_snapshots(directory.get_current_snapshot()),
+        );
+        let backups = Backups::new(data_directory, media.clone());
         let archive_path = directory.get_path().join(ARCHIVE_DIRECTORY);
         let archive_scope = MemoryPart::Archive.enter_scope();
-        let archive = Arc::new(ArchiveStore::open(
-            &archive_path,
-            deleted_text_retention,
-            verification_interval,
-        )?);
+        let archive = Arc::new(
+            ArchiveStore::open(&archive_path, deleted_text_retention, verification_interval)?
+                .with_snapshots(directory.get_current_snapshot()),
+        );
         drop(archive_scope);
 
         let workers: Arc<[_]> = (0..cluster.worker_count).map(|_| LazyComponent::new()).collect();
@@ -173,6 +178,7 @@ impl Satellite {
             wal,
             sync_progress,
             archive,
+            backups,
             threads,
             is_disk_full,
             workers,

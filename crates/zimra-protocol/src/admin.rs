@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::backup::{BackupRequest, BackupResponse};
 use crate::import::ImportBatch;
 use crate::moderation::{ModerationRequest, ModerationResponse};
 use crate::{
@@ -48,6 +49,8 @@ pub enum AdminRequest {
     ControlLauncher(Vec<u8>),
     /// Raises the satellite's slot table to these entries, stores it, and returns it as `Slots`.
     MergeSlots(SlotTable),
+    /// Returns `Backup`.
+    Backup(BackupRequest),
 }
 
 /// An operator's request to a node core. Each returns `Done`, unless it names another result.
@@ -144,6 +147,8 @@ pub enum AdminResponse {
     Slots(SlotTable),
     /// The result of a [`CoreRequest::Moderate`].
     Moderation(ModerationResponse),
+    /// The result of an [`AdminRequest::Backup`].
+    Backup(BackupResponse),
 }
 
 /// The hash of one setting's value.

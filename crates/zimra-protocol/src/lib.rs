@@ -9,6 +9,7 @@
 
 pub mod admin;
 pub mod api;
+pub mod backup;
 mod cipher;
 pub mod codec;
 mod error;

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use zimra_protocol::{OLDEST_PEER_RELEASE, SatelliteId};
 
 use crate::error::{IoContext, is_media_error};
-use crate::{FORMAT_VERSION, StorageError};
+use crate::{CurrentSnapshot, FORMAT_VERSION, StorageError};
 
 /// The disk counts as full below this much free space, which is left for handing cells off, and
 /// until twice as much is free again.
@@ -23,6 +23,7 @@ pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 pub struct SatelliteDirectory {
     path: PathBuf,
     owner: String,
+    current_snapshot: CurrentSnapshot,
     _lock: File,
 }
 
@@ -42,7 +43,8 @@ impl SatelliteDirectory {
             result => result.describe_error("lock", &path)?,
         }
         let owner = format!("satellite {satellite} of cluster {cluster_id:?}");
-        let directory = Self { path, owner, _lock: lock };
+        let directory =
+            Self { path, owner, current_snapshot: CurrentSnapshot::default(), _lock: lock };
         directory.raise_format(OLDEST_PEER_RELEASE)?;
         Ok(directory)
     }
@@ -50,6 +52,11 @@ impl SatelliteDirectory {
     /// Returns the absolute path.
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns the snapshot that the directory's stores maintain.
+    pub fn get_current_snapshot(&self) -> &CurrentSnapshot {
+        &self.current_snapshot
     }
 
     /// Returns whether the free space is below the reserve at this moment.

@@ -2,7 +2,8 @@
 //!
 //! [`SatelliteDirectory`] locks a directory and checks that it belongs to this satellite. [`Wal`]
 //! is the write-ahead log that all of the satellite's replication groups share. [`ArchiveStore`]
-//! holds its archive shards, and [`MediaFiles`] their users' files.
+//! holds its archive shards, and [`MediaFiles`] their users' files. A [`Snapshot`] keeps all three as
+//! they were at one instant, for a backup.
 
 mod archive;
 mod directory;
@@ -11,6 +12,7 @@ mod log;
 mod media;
 mod purge_timer;
 mod slots;
+mod snapshot;
 mod verification;
 mod wal;
 
@@ -19,6 +21,7 @@ pub use directory::{SatelliteDirectory, create_directory, create_directory_with_
 pub use error::StorageError;
 pub use media::MediaFiles;
 pub use slots::{load_slots, store_slots};
+pub use snapshot::{CurrentSnapshot, Snapshot, unpack_snapshot};
 pub use wal::{DiskFault, Replay, SchedulerClock, Submission, Wal, WalConfig, WalEvent, WalLoader};
 
 /// The newest version of a satellite's directory. Each version can read the records of all earlier ones.

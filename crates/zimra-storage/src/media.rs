@@ -17,7 +17,8 @@ use zimra_protocol::{CellId, MediaDirectory, MediaName, MediaStage, MediaStore, 
 
 use crate::directory::{RESERVED_BYTES, measure_available_bytes, remove_if_present, sync_parent};
 use crate::error::{IoContext, is_media_error};
-use crate::{StorageError, create_directory};
+use crate::slots::list_names;
+use crate::{CurrentSnapshot, StorageError, create_directory};
 
 const MEDIA_DIRECTORY: &str = "media";
 /// Holds each complete file until it is synced. A start deletes it.
@@ -33,6 +34,7 @@ pub struct MediaFiles {
     next_temporary_number: AtomicU64,
     /// The directories whose creation this process has synced.
     synced_directories: Mutex<BTreeSet<PathBuf>>,
+    current_snapshot: CurrentSnapshot,
 }
 
 /// No failure concerns more than one file, so none makes the store corrupt.
@@ -52,7 +54,40 @@ impl MediaFiles {
             path,
             next_temporary_number: AtomicU64::new(0),
             synced_directories: Mutex::default(),
+            current_snapshot: CurrentSnapshot::default(),
         })
+    }
+
+    /// Makes the store maintain `current_snapshot`.
+    pub fn with_snapshots(self, current_snapshot: &CurrentSnapshot) -> Self {
+        Self { current_snapshot: current_snapshot.clone(), ..self }
+    }
+
+    /// Passes the path of each partial and complete file to `visit`.
+    pub(crate) fn visit_files(
+        &self,
+        mut visit: impl FnMut(&Path) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        for directory_name in list_names(&self.path)?.iter().filter(|it| *it != TEMPORARY_DIRECTORY)
+        {
+            let directory = self.path.join(directory_name);
+            if directory.is_dir() {
+                list_names(&directory)?.iter().try_for_each(|name| visit(&directory.join(name)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the path of a file that is about to be created, changed or removed.
+    fn prepare_change(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+    ) -> PathBuf {
+        let path = self.build_path(directory, name, stage);
+        self.current_snapshot.get_snapshot().inspect(|snapshot| snapshot.preserve_file(&path));
+        path
     }
 
     fn build_directory_path(&self, (cell, number): MediaDirectory) -> PathBuf {
@@ -134,7 +169,7 @@ impl MediaStore for MediaFiles {
         offset: usize,
         bytes: &[u8],
     ) -> Result<(), StoreError> {
-        let path = self.build_path(directory, name, MediaStage::Partial);
+        let path = self.prepare_change(directory, name, MediaStage::Partial);
         self.create_parent(&path)?;
         let file = File::options().create(true).truncate(false).write(true).open(&path);
         let file = file.describe_error("open", &path)?;
@@ -150,7 +185,7 @@ impl MediaStore for MediaFiles {
         bytes: &[u8],
     ) -> Result<(), StoreError> {
         self.check_space(RESERVED_BYTES)?;
-        let path = self.build_path(directory, name, MediaStage::Complete);
+        let path = self.prepare_change(directory, name, MediaStage::Complete);
         let number = self.next_temporary_number.fetch_add(1, Relaxed);
         let temporary_path = self.path.join(TEMPORARY_DIRECTORY).join(number.to_string());
         self.create_parent(&temporary_path)?;
@@ -174,7 +209,7 @@ impl MediaStore for MediaFiles {
         name: MediaName,
         stage: MediaStage,
     ) -> Result<(), StoreError> {
-        Ok(remove_if_present(&self.build_path(directory, name, stage))?)
+        Ok(remove_if_present(&self.prepare_change(directory, name, stage))?)
     }
 
     fn list_directories(&self) -> Result<Vec<MediaDirectory>, StoreError> {

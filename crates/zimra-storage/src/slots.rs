@@ -13,7 +13,7 @@ use crate::directory::{IDENTITY_FILE_NAME, remove_if_present, sync_directory};
 use crate::error::IoContext;
 use crate::{SatelliteDirectory, StorageError, create_directory_with_mode};
 
-const GENERATION_PREFIX: &str = "generation-";
+pub(crate) const GENERATION_PREFIX: &str = "generation-";
 const RELEASE_PREFIX: &str = "release-";
 
 /// Reads the table in `directory`, which is empty if that does not exist.
@@ -59,7 +59,7 @@ fn parse_entry(name: &str) -> Option<(SatelliteId, Slot)> {
     Some((SatelliteId(id.parse().ok()?), slot))
 }
 
-fn list_names(directory: &Path) -> Result<Vec<String>, StorageError> {
+pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>, StorageError> {
     let entries = match fs::read_dir(directory) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.describe_error("list", directory)?,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use zimra_admin::{AdminClient, Cluster, raise_descriptor_limit};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Location;
@@ -75,6 +75,15 @@ impl CellArguments {
     pub(crate) fn find_cell(&self, cluster: &Cluster) -> Result<Option<CellId>> {
         self.at.or(self.cell).map(|location| find_covered_cell(cluster, location)).transpose()
     }
+}
+
+/// Returns the index of the host that `--host` names, which only a single host may omit.
+pub(crate) fn select_host(config: &ClusterConfig, name: Option<&str>) -> Result<usize> {
+    let Some(name) = name else {
+        ensure!(config.hosts.len() == 1, "pass --host with one of {}", config.hosts.join(", "));
+        return Ok(0);
+    };
+    Ok(config.find_host(name)?)
 }
 
 /// Returns the cell of `location`, or an error if the constellation does not cover it.

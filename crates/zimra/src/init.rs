@@ -47,7 +47,7 @@ impl Arguments {
     }
 }
 
-fn parse_hosts(text: &str) -> Vec<String> {
+pub(crate) fn parse_hosts(text: &str) -> Vec<String> {
     text.trim_start_matches('\u{feff}')
         .split(['\r', '\n'])
         .flat_map(|line| line.split_once('#').map_or(line, |(content, _)| content).split(','))

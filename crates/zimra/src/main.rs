@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod backup;
 mod code_pages;
 mod demo;
 mod fault;
@@ -51,7 +52,11 @@ enum Command {
     Retire(retirement::RetireArguments),
     /// Give the slot of a retired satellite to a new one
     Admit(retirement::AdmitArguments),
-    /// Invalidate old cursors and ids in a data directory that was restored from a backup
+    /// Copy the data of a running cluster, as of one instant
+    Backup(backup::BackupArguments),
+    /// Verify a backup, and create this host's data directory from it
+    Restore(backup::RestoreArguments),
+    /// Invalidate old cursors and ids in a data directory that was restored from a file copy
     MarkRestored(maintenance::MarkRestoredArguments),
     /// Recover the groups that wait for lost satellites, or for a destroyed plane
     Recover(recovery::RecoverArguments),
@@ -93,6 +98,8 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Replace(arguments) => run_async(arguments.run())?,
         Command::Retire(arguments) => run_async(arguments.run())?,
         Command::Admit(arguments) => run_async(arguments.run())?,
+        Command::Backup(arguments) => run_async(arguments.run())?,
+        Command::Restore(arguments) => run_async(arguments.run())?,
         Command::MarkRestored(arguments) => run_async(arguments.run())?,
         Command::Recover(arguments) => run_async(arguments.run())?,
         Command::Moderation(command) => run_async(command.run())?,

@@ -212,7 +212,9 @@ impl TerminalShards {
                     Event::TerminalClosed { connection } => {
                         Input::ClientClosed { connection: to_core_id(connection) }
                     }
-                    Event::PeerFrame { .. } | Event::AdminFrame { .. } => continue,
+                    Event::PeerFrame { .. } | Event::BackupNumber(_) | Event::AdminFrame { .. } => {
+                        continue;
+                    }
                 });
             }
         }

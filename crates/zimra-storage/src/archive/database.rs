@@ -22,6 +22,7 @@ use super::old_tree::{BATCHES_PER_STEP, OldTree};
 use super::tables::{self, LATEST};
 use crate::directory::create_directory;
 use crate::log::{SegmentLog, find_damaged_segment};
+use crate::{Snapshot, StorageError};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
 /// A read visits fewer tables with a larger memtable, but every satellite keeps one in memory. So it
@@ -197,6 +198,19 @@ impl Database {
             }
         }
         Ok(())
+    }
+
+    /// Calls `link_markers`, and adds all batches to `snapshot`. Flushes, compactions and purges go on,
+    /// so the files are linked in the order in which a batch passes through them.
+    pub(super) fn link_files(
+        &self,
+        snapshot: &Snapshot,
+        link_markers: impl FnOnce() -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut journal = self.lock_journal();
+        link_markers()?;
+        journal.log.link_segments(snapshot)?;
+        self.list_trees().into_iter().try_for_each(|tree| tables::link_tables(tree, snapshot))
     }
 
     pub(super) fn is_compaction_behind(&self) -> bool {

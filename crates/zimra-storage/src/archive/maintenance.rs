@@ -17,11 +17,11 @@ use super::error::Failure;
 use super::migration::KEYSPACES_DIRECTORY;
 use super::old_tree::OLD_TREE_DIRECTORY;
 use super::tasks::{RetryTimes, Task, run_tasks};
-use crate::StorageError;
 use crate::directory::{create_directory, remove_if_present, sync_parent};
 use crate::error::IoContext;
 use crate::purge_timer::{PurgeTimer, RetentionDeadline};
 use crate::verification::draw_first_verification_time;
+use crate::{Snapshot, StorageError};
 
 const DUE_MARKER: &str = "purge-due";
 const RUNNING_MARKER: &str = "purge-running";
@@ -248,6 +248,16 @@ impl Maintenance {
         remove_if_present(&self.corrupt_directory)?;
         sync_parent(&self.corrupt_directory)?;
         state.corrupt_files_timer.stop();
+        Ok(())
+    }
+
+    /// Makes a purge due in `snapshot`, if one is due or running here.
+    pub(super) fn link_purge_marker(&self, snapshot: &Snapshot) -> Result<(), StorageError> {
+        // The first is renamed to the second.
+        let paths = [DUE_MARKER, RUNNING_MARKER].map(|name| self.directory.join(name));
+        if paths.iter().any(|path| path.exists()) {
+            snapshot.add_empty_file(&paths[0])?;
+        }
         Ok(())
     }
 

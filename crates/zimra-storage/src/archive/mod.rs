@@ -26,9 +26,9 @@ use self::database::Database;
 use self::error::Failure;
 pub use self::loader::ArchiveLoader;
 use self::maintenance::Maintenance;
-use crate::StorageError;
 use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::error::IoContext;
+use crate::{CurrentSnapshot, Snapshot, StorageError, snapshot};
 
 /// The subdirectory of a satellite's disk that holds its archive store.
 pub const ARCHIVE_DIRECTORY: &str = "archive";
@@ -48,7 +48,7 @@ pub enum ArchiveFault {
 
 /// A satellite's archive shards. It opens no file and starts no thread until it is used, or until
 /// its files are due to be verified or purged.
-pub struct ArchiveStore(Arc<Store>);
+pub struct ArchiveStore(Arc<Store>, CurrentSnapshot);
 
 struct Store {
     directory: PathBuf,
@@ -96,7 +96,30 @@ impl ArchiveStore {
             // A conversion can outlast a read. The first operation meets its error again.
             drop(store.lock_open_database());
         }
-        Ok(Self(store))
+        Ok(Self(store, CurrentSnapshot::default()))
+    }
+
+    /// Makes the store maintain `current_snapshot`.
+    pub fn with_snapshots(mut self, current_snapshot: &CurrentSnapshot) -> Self {
+        self.1 = current_snapshot.clone();
+        self
+    }
+
+    /// Links the store's files into `snapshot`, unless it has them. Only writes wait meanwhile.
+    pub(crate) fn capture_files(&self, snapshot: &Snapshot) {
+        snapshot.capture_store(snapshot::Store::Archive, || {
+            if self.0.is_absent() {
+                return Ok(());
+            }
+            let link_markers = || self.0.maintenance.link_purge_marker(snapshot);
+            // A failure to link is no damage of the store.
+            let result = self.0.run_operation(|it| Ok(it.link_files(snapshot, link_markers)));
+            result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+        });
+    }
+
+    fn maintain_snapshot(&self) {
+        self.1.get_snapshot().inspect(|snapshot| self.capture_files(snapshot));
     }
 
     /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.
@@ -294,6 +317,7 @@ impl KeyValueStore for ArchiveStore {
         entries: Vec<(Vec<u8>, Vec<u8>)>,
         kind: WriteKind,
     ) -> Result<(), StoreError> {
+        self.maintain_snapshot();
         let Store { maintenance, .. } = &*self.0;
         let result = self.0.run_operation(|database| {
             // The last batch may enter the reserve, so that a disk that refuses one counts as full.
@@ -331,6 +355,7 @@ impl KeyValueStore for ArchiveStore {
         if !store.is_corrupt() {
             return Ok(());
         }
+        self.maintain_snapshot();
         let mut database = store.lock_database();
         if store.is_corrupt() {
             store

@@ -15,6 +15,7 @@ use super::error::Failure;
 use crate::directory::{create_directory, remove_if_present, sync_directory};
 use crate::error::IoContext;
 use crate::verification::read_from_disk;
+use crate::{Snapshot, StorageError};
 
 /// Every read sees the latest batch, so no older value of a key is kept for a snapshot.
 pub(super) const LATEST: SeqNo = SeqNo::MAX;
@@ -130,6 +131,29 @@ pub(super) fn verify_next_table(
         size_bytes += table.metadata.file_size;
     }
     Ok(Some((id, size_bytes)))
+}
+
+/// Adds the current list of tables of `tree`, and those tables, to `snapshot`.
+pub(super) fn link_tables(tree: &AnyTree, snapshot: &Snapshot) -> Result<(), StorageError> {
+    let directory = &tree.tree_config().path;
+    let pointer_path = directory.join(POINTER_FILE);
+    let mut version = tree.current_version();
+    loop {
+        // The lock keeps the list's files as they are, and `version` keeps its tables.
+        let guard = tree.get_version_history_lock();
+        let pointer = fs::read(&pointer_path).describe_error("read", &pointer_path)?;
+        if pointer.starts_with(&version.id().to_le_bytes()) {
+            snapshot.link_file(&pointer_path)?;
+            snapshot.link_file(&directory.join(format!("v{}", version.id())))?;
+            break;
+        }
+        drop(guard);
+        let previous = std::mem::replace(&mut version, tree.current_version());
+        if previous.id() == version.id() {
+            return Err(std::io::ErrorKind::InvalidData).describe_error("link", &pointer_path);
+        }
+    }
+    version.iter_tables().try_for_each(|table| snapshot.link_file(&table.path))
 }
 
 /// Runs one compaction if one is due, and returns whether it did.

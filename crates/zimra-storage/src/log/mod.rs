@@ -24,10 +24,10 @@ use self::appender::Appender;
 use self::format::Checksum;
 use self::sync_marker::SyncMarker;
 use self::tail_copy::{TAIL_COPY_BYTES, TailCopy};
-use crate::StorageError;
 use crate::directory::{remove_if_present, sync_parent};
 use crate::error::IoContext;
 use crate::verification::{BLOCK_BYTES, read_range_from_disk};
+use crate::{Snapshot, StorageError};
 
 const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Within these bounds, the buffer of batches keeps the capacity that the last one needed.
@@ -234,6 +234,13 @@ impl SegmentLog {
             self.sealed.push_back(self.current);
             self.current = Segment::new(self.current.number + 1);
         }
+    }
+
+    /// Adds all batches to `snapshot`. No later one is written to their files.
+    pub(crate) fn link_segments(&mut self, snapshot: &Snapshot) -> Result<(), StorageError> {
+        self.seal_current();
+        let mut paths = self.sealed.iter().map(|it| get_segment_path(&self.directory, it.number));
+        paths.try_for_each(|path| snapshot.link_file(&path))
     }
 
     fn delete_newest_sealed(&mut self) -> Result<(), StorageError> {

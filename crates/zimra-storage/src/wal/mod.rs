@@ -89,9 +89,10 @@ impl Wal {
         let (queue, metrics) = (Arc::<Queue>::default(), Arc::<Metrics>::default());
         let writer =
             Writer::new(log, retention, config, queue.clone(), metrics.clone(), Box::new(on_event));
-        let thread = thread::Builder::new().name("wal".into()).spawn(|| {
+        let current_snapshot = directory.get_current_snapshot().clone();
+        let thread = thread::Builder::new().name("wal".into()).spawn(move || {
             let _scope = MemoryPart::Logs.enter_scope();
-            writer.run()
+            writer.run(&current_snapshot)
         });
         let thread = thread.describe_error("start the thread that writes", &path)?;
         Ok((Self { queue, metrics, thread: Some(thread) }, replay))
@@ -106,6 +107,11 @@ impl Wal {
     /// Like [`Self::submit_batch`] for each of `submissions`, which it removes. They share one sync.
     pub fn submit_batches(&self, submissions: &mut Vec<Submission>) {
         self.queue.push_submissions(submissions);
+    }
+
+    /// Makes an idle log link its segments into a new snapshot.
+    pub fn wake_thread(&self) {
+        self.queue.wake_writer();
     }
 
     /// Emulates `fault` for `duration`, in place of an earlier fault of the same kind.

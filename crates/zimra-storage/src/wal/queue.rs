@@ -47,7 +47,7 @@ struct State {
     first_submitted_at: Option<Instant>,
     lateness: Histogram,
     faults: Faults,
-    has_new_fault: bool,
+    is_wake_requested: bool,
     is_closed: bool,
     /// Lets a submission skip the system call that wakes the writer.
     is_writer_waiting: bool,
@@ -88,7 +88,12 @@ impl Queue {
             DiskFault::PowerLoss => state.faults.has_lost_power = true,
             DiskFault::FailingSync => state.faults.is_sync_failing = true,
         }
-        state.has_new_fault = true;
+        state.is_wake_requested = true;
+        self.has_work.notify_one();
+    }
+
+    pub(super) fn wake_writer(&self) {
+        self.lock_state().is_wake_requested = true;
         self.has_work.notify_one();
     }
 
@@ -116,14 +121,14 @@ impl Queue {
         if mem::take(&mut state.queued_bytes) >= MAX_QUEUED_BYTES {
             self.has_space.notify_all();
         }
-        state.has_new_fault = false;
+        state.is_wake_requested = false;
         (!state.is_closed || !submissions.is_empty()).then_some(state.faults)
     }
 
     fn wait_for_work(&self, timeout: Duration) -> MutexGuard<'_, State> {
         let is_idle = |state: &mut State| {
             state.is_writer_waiting =
-                state.submissions.is_empty() && !state.has_new_fault && !state.is_closed;
+                state.submissions.is_empty() && !state.is_wake_requested && !state.is_closed;
             state.is_writer_waiting
         };
         self.has_work.wait_timeout_while(self.lock_state(), timeout, is_idle).expect(NOT_POISONED).0

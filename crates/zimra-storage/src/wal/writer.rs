@@ -20,10 +20,11 @@ use super::retention::{Entry, Retention};
 use super::sync_meter::SyncMeter;
 use super::verifier::Verifier;
 use super::{WalConfig, WalEvent};
-use crate::StorageError;
 use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::log::SegmentLog;
 use crate::purge_timer::{PurgeTimer, RetentionDeadline};
+use crate::snapshot::Store;
+use crate::{CurrentSnapshot, StorageError};
 
 const MIB: u64 = 1024 * 1024;
 /// A segment is sealed at an eighth of the live bytes, within these bounds.
@@ -132,15 +133,19 @@ impl Writer {
         }
     }
 
-    pub(super) fn run(mut self) {
-        if let Err(error) = self.serve_queue().and(self.log.finish_deletion()) {
+    pub(super) fn run(mut self, current_snapshot: &CurrentSnapshot) {
+        if let Err(error) = self.serve_queue(current_snapshot).and(self.log.finish_deletion()) {
             (self.on_event)(WalEvent::Failed(error));
         }
     }
 
-    fn serve_queue(&mut self) -> Result<(), StorageError> {
+    fn serve_queue(&mut self, current_snapshot: &CurrentSnapshot) -> Result<(), StorageError> {
         let mut submissions = Vec::new();
         while let Some(faults) = self.queue.take_submissions(&mut submissions, self.get_timeout()) {
+            if let Some(snapshot) = current_snapshot.get_snapshot() {
+                let link_files = || self.log.link_segments(&snapshot).map_err(|it| it.to_string());
+                snapshot.capture_store(Store::Wal, link_files);
+            }
             self.commit_submissions(&mut submissions, faults)?;
             submissions.clear();
             self.repair_damage();

@@ -1,6 +1,7 @@
 //! [`Bundles`]: joins what a turn has for the workers of one peer into one frame for each priority.
 //!
 //! Each part of such a frame is the index of its worker, its length as a varint, and its bytes.
+//! During a backup, the first part of each frame is that backup's number.
 
 use bytes::Bytes;
 use zimra_protocol::codec::{self, DecodeError};
@@ -12,19 +13,24 @@ use super::fragment::{MAX_DATA_BYTES, PeerFrame};
 /// The worker and the length. Its encoding is shorter than its size in memory.
 type PartHeader = (u8, u32);
 
+/// No worker has this index, which marks the part that is a backup's number.
+pub(super) const BACKUP_WORKER: u8 = u8::MAX - 1;
+const BACKUP_PART_BYTES: usize = measure_part(size_of::<u64>());
+
 /// Returns an upper bound on the size of a part with `length_bytes` of content.
 const fn measure_part(length_bytes: usize) -> usize {
     size_of::<PartHeader>() + length_bytes
 }
 
-/// Returns the size of the largest frame, which has a single part.
+/// Returns the size of the largest frame, which has a single part for a worker.
 pub(super) const fn get_max_frame_bytes() -> usize {
-    measure_part(MAX_FRAME_BYTES)
+    BACKUP_PART_BYTES + measure_part(MAX_FRAME_BYTES)
 }
 
 #[derive(Default)]
 pub(super) struct Bundles {
     parts: Vec<(WorkerAddress, Priority, Bytes)>,
+    pub(super) backup_number: Option<u64>,
 }
 
 impl Bundles {
@@ -47,6 +53,7 @@ impl Bundles {
         while let [(first_address, priority, first_content), others @ ..] = parts {
             let (peer, priority) = (first_address.satellite, *priority);
             let (mut size_bytes, mut part_count) = (measure_part(first_content.len()), 1);
+            size_bytes += self.backup_number.map_or(0, |_| BACKUP_PART_BYTES);
             for (to, other_priority, content) in others {
                 let joined_bytes = size_bytes + measure_part(content.len());
                 if (to.satellite, *other_priority) != (peer, priority)
@@ -57,11 +64,15 @@ impl Bundles {
                 (size_bytes, part_count) = (joined_bytes, part_count + 1);
             }
             let mut payload = Vec::with_capacity(size_bytes);
-            for (to, _, content) in &parts[..part_count] {
-                let header: PartHeader = (to.worker, content.len() as u32);
+            let mut append_part = |worker, content: &[u8]| {
+                let header: PartHeader = (worker, content.len() as u32);
                 codec::encode_into(&header, &mut payload);
                 payload.extend_from_slice(content);
+            };
+            if let Some(number) = self.backup_number {
+                append_part(BACKUP_WORKER, &number.to_le_bytes());
             }
+            parts[..part_count].iter().for_each(|(to, _, content)| append_part(to.worker, content));
             send_frame(PeerFrame { peer, priority, transit: None, payload: payload.into() });
             parts = &parts[part_count..];
         }
@@ -121,6 +132,21 @@ mod tests {
             (1, Bulk, vec![(0, 5)]),
         ];
         assert_eq!(frames, expected_frames);
+    }
+
+    #[test]
+    fn backup_number_precedes_the_parts_of_every_frame() {
+        let mut bundles = Bundles { backup_number: Some(7), ..Bundles::default() };
+        let to = WorkerAddress { satellite: SatelliteId(1), worker: 0 };
+        for length_bytes in [1, MAX_FRAME_BYTES] {
+            bundles.push_part(to, Priority::Bulk, vec![9; length_bytes].into());
+        }
+        let mut parts = Vec::new();
+        bundles.drain_frames(|frame| {
+            assert!(frame.payload.len() <= get_max_frame_bytes());
+            split_frame(&frame.payload, |worker, it| parts.push((worker, it[0]))).unwrap();
+        });
+        assert_eq!(parts, [(BACKUP_WORKER, 7), (0, 9), (BACKUP_WORKER, 7), (0, 9)]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use zimra_admin::{Cluster, Launcher};
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_protocol::Timestamp;
 
-use crate::arguments::{DATA_DIRECTORY_VARIABLE, ProfileArguments};
+use crate::arguments::{DATA_DIRECTORY_VARIABLE, ProfileArguments, select_host};
 
 #[derive(clap::Args)]
 pub(super) struct HostArguments {
@@ -49,7 +49,7 @@ impl HostArguments {
 
     /// `config` is the configuration that `cluster` should have, before overrides.
     fn prepare_host(&self, cluster: Cluster, config: ClusterConfig) -> Result<(Cluster, usize)> {
-        let host = self.find_host(&config)?;
+        let host = select_host(&config, self.host.as_deref())?;
         Launcher::check_stopped(&cluster, host)?;
         Ok((self.update_config(cluster, config)?, host))
     }
@@ -124,14 +124,6 @@ impl HostArguments {
             }
         }
         Ok(cluster)
-    }
-
-    fn find_host(&self, config: &ClusterConfig) -> Result<usize> {
-        let Some(name) = &self.host else {
-            ensure!(config.hosts.len() == 1, "pass --host with one of {}", config.hosts.join(", "));
-            return Ok(0);
-        };
-        Ok(config.find_host(name)?)
     }
 
     /// Applies the overrides to `config` and saves it, if that differs from the saved one.

@@ -3,6 +3,7 @@
 mod accounts;
 mod archive;
 mod authorization;
+mod backup;
 mod bad_input;
 mod compatibility;
 mod deleted_text;

@@ -27,7 +27,12 @@ fn get_header(response: &Response<Body>, name: &str) -> String {
     response.headers().get(name).map_or("", |value| value.to_str().unwrap()).to_owned()
 }
 
-fn upload_file(user: &User, key: &str, content_type: &str, content: &str) -> (u16, Value) {
+pub(crate) fn upload_file(
+    user: &User,
+    key: &str,
+    content_type: &str,
+    content: &str,
+) -> (u16, Value) {
     let headers = [("Idempotency-Key", key), ("Content-Type", content_type)];
     let mut response = user.send_raw_request("POST", "/v1/media?purpose=post", &headers, content);
     (response.status().as_u16(), read_json(&mut response))

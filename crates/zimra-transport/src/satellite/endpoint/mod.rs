@@ -34,6 +34,8 @@ use crate::{PRIORITY_COUNT, Service, read_clocks};
 pub enum Event {
     /// A frame from another satellite for this satellite's worker with the index `worker`.
     PeerFrame { from: SatelliteId, worker: u8, frame: Bytes },
+    /// The next `PeerFrame`s were sent after their satellite's snapshot for the backup with this number.
+    BackupNumber(u64),
     /// A terminal connected. `terminal` is a hash of its certificate and IP address.
     TerminalConnected { connection: ConnectionId, terminal: u64 },
     /// A terminal sent a frame, which waited at least `queue_delay` for the read budget.

@@ -14,7 +14,7 @@ use zimra_protocol::{CellId, FairQueue, MonotonicTime};
 
 use super::gossip::GOSSIP_WORKER;
 use super::{Endpoint, Event};
-use crate::satellite::bundle::split_frame;
+use crate::satellite::bundle::{BACKUP_WORKER, split_frame};
 use crate::satellite::connection::{Connection, Received, State};
 use crate::satellite::{ConnectionId, PeerFrame};
 use crate::{Service, TransportError, read_clocks, read_monotonic_clock};
@@ -272,6 +272,10 @@ impl Endpoint {
         let mut gossip_result = Ok(());
         let result = split_frame(&payload, |worker, frame| match worker {
             GOSSIP_WORKER => gossip_result = self.handle_gossip(peer, &frame),
+            BACKUP_WORKER => {
+                let number = frame.first_chunk().map(|bytes| u64::from_le_bytes(*bytes));
+                self.events.extend(number.map(Event::BackupNumber));
+            }
             _ => self.events.push(Event::PeerFrame { from: peer, worker, frame }),
         });
         if let Err(error) = result.and(gossip_result) {

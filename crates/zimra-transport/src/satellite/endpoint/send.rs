@@ -103,6 +103,11 @@ impl Endpoint {
         }
     }
 
+    /// Makes the frames for peers carry `backup_number`, from the next flush on.
+    pub fn set_backup_number(&mut self, backup_number: Option<u64>) {
+        self.new_frames.backup_number = backup_number;
+    }
+
     /// Writes the output of this turn.
     pub fn flush_output(&mut self) {
         // A frame's delay starts now, or the time spent on the turn would count towards it.
