@@ -17,7 +17,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use zimra_config::DataDirectory;
-use zimra_protocol::backup::{BackupRequest, BackupResponse, BackupStatus, SnapshotId};
+use zimra_protocol::backup::{
+    BackupRequest, BackupResponse, BackupStatus, DELETION_CAUSE, SnapshotId,
+};
 use zimra_protocol::{Error, ErrorCode, JobPool};
 use zimra_storage::{MediaFiles, Snapshot};
 
@@ -139,7 +141,7 @@ impl Satellite {
         self.directory.get_current_snapshot().get_snapshot().filter(|it| it.get_id() == id)
     }
 
-    /// Completes `snapshot`, and deletes it once it is released, superseded or expired.
+    /// Completes `snapshot`, and deletes it once it is released, superseded or expired, or its space is needed.
     fn maintain_snapshot(&self, snapshot: &Snapshot) {
         let id = snapshot.get_id();
         tracing::info!(id.backup_number, "keeping a snapshot for a backup");
@@ -151,7 +153,9 @@ impl Satellite {
         while self.find_snapshot(id).is_some() {
             thread::sleep(EXPIRY_POLL_INTERVAL);
             let idle_time = self.backups.lock_last_use().elapsed();
-            if idle_time > EXPIRY_TIMEOUT {
+            let is_space_low = self.is_disk_full() || !self.directory.has_snapshot_space();
+            if idle_time > EXPIRY_TIMEOUT || is_space_low {
+                tracing::info!(?idle_time, is_space_low, "deleting a backup's snapshot");
                 self.release_snapshot(id.backup_number);
             }
         }
@@ -161,7 +165,7 @@ impl Satellite {
     }
 
     fn read_snapshot(&self, id: SnapshotId, offset: u64) -> Result<BackupResponse, Error> {
-        let snapshot = self.find_snapshot(id).ok_or_else(|| "it was deleted".to_owned());
+        let snapshot = self.find_snapshot(id).ok_or_else(|| DELETION_CAUSE.to_owned());
         let chunk = snapshot.and_then(|snapshot| snapshot.read_chunk(offset));
         chunk.map(BackupResponse::SnapshotChunk).map_err(|cause| {
             let detail = format!("the snapshot of satellite {} is lost: {cause}", self.id);

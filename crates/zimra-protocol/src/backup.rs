@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 /// The most bytes that one [`BackupRequest::Read`] returns.
 pub const MAX_CHUNK_BYTES: usize = 512 * 1024;
+/// Why a satellite no longer has the snapshot of the current backup.
+pub const DELETION_CAUSE: &str =
+    "its disk is nearly full or was replaced, or the backup was silent for 2 minutes";
 
 /// Names one satellite's snapshot of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

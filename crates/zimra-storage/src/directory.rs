@@ -64,6 +64,11 @@ impl SatelliteDirectory {
         measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < RESERVED_BYTES)
     }
 
+    /// Returns whether the disk is so far from counting as full that a snapshot may keep deleted files.
+    pub fn has_snapshot_space(&self) -> bool {
+        !measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < 2 * RESERVED_BYTES)
+    }
+
     /// Checks the directory's owner, and keeps releases before `version` from opening it.
     pub fn raise_format(&self, version: u32) -> Result<(), StorageError> {
         let (identity_path, owner) = (self.path.join(IDENTITY_FILE_NAME), self.owner.clone());

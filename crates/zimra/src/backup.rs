@@ -40,6 +40,9 @@ impl BackupArguments {
 
 fn print_progress(progress: BackupProgress) {
     match progress {
+        BackupProgress::Capturing { pending_count } => {
+            eprintln!("waiting for the snapshots of {pending_count} satellites")
+        }
         BackupProgress::Copying { copied_bytes, total_bytes } => eprintln!(
             "copied {} of {} ({}%)",
             format_size(copied_bytes),

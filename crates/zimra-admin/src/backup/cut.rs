@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::time::{self, Instant};
-use zimra_protocol::backup::{BackupRequest, BackupStatus, SnapshotId, SnapshotState};
+use zimra_protocol::backup::{
+    BackupRequest, BackupStatus, DELETION_CAUSE, SnapshotId, SnapshotState,
+};
 use zimra_protocol::{SatelliteId, SlotTable};
 
-use super::Failure;
-use crate::maintenance::{POLL_INTERVAL, select_next_generation};
+use super::{BackupProgress, Failure, PROGRESS_INTERVAL};
+use crate::maintenance::select_next_generation;
 use crate::{AdminClient, ClusterStatus};
 
 /// For how long a cut waits for a satellite that is still linking its files.
@@ -84,7 +86,11 @@ pub(super) fn select_snapshot(
 
 impl AdminClient {
     /// See [`super::BackupOptions::request_interval`] for `request_interval`.
-    pub(super) async fn take_cut(&self, request_interval: Duration) -> Result<Cut, Failure> {
+    pub(super) async fn take_cut(
+        &self,
+        request_interval: Duration,
+        report_progress: &impl Fn(BackupProgress),
+    ) -> Result<Cut, Failure> {
         let (status, slots) = self.fetch_status_and_slots().await;
         if let Some(satellite) = status.misconfigured.first() {
             return Err(Failure::Fatal(anyhow!(
@@ -124,7 +130,8 @@ impl AdminClient {
             if later_slots != slots {
                 return Err(Failure::Temporary("the slot table has changed".to_owned()));
             }
-            let snapshots = self.wait_for_snapshots(backup_number, pids, &mut omitted).await?;
+            let snapshots =
+                self.wait_for_snapshots(backup_number, pids, &mut omitted, report_progress).await?;
             let cut =
                 Cut { backup_number, snapshots, omitted, slots, statuses: [status, later_status] };
             cut.check_omissions(&cut.omitted).map(|()| cut)
@@ -150,6 +157,7 @@ impl AdminClient {
         backup_number: u64,
         mut pids: BTreeMap<SatelliteId, u32>,
         omitted: &mut BTreeMap<SatelliteId, String>,
+        report_progress: &impl Fn(BackupProgress),
     ) -> Result<BTreeMap<SatelliteId, (SnapshotId, u64)>, Failure> {
         let (start, mut is_first_round) = (Instant::now(), true);
         loop {
@@ -163,8 +171,9 @@ impl AdminClient {
                         let cause = format!("satellite {satellite} has restarted during the cut");
                         return Err(Failure::Temporary(cause));
                     }
-                    Ok(status) => select_snapshot(status, backup_number)?
-                        .ok_or("its snapshot has expired".to_owned()),
+                    Ok(status) => {
+                        select_snapshot(status, backup_number)?.ok_or(DELETION_CAUSE.to_owned())
+                    }
                     Err(error) => Err(error.detail.to_string()),
                 };
                 let cause = match snapshot {
@@ -181,10 +190,14 @@ impl AdminClient {
                 pids.remove(&satellite);
                 omitted.insert(satellite, cause);
             }
-            if !std::mem::take(&mut is_first_round) && snapshots.len() == pids.len() {
-                return Ok(snapshots);
+            if std::mem::take(&mut is_first_round) {
+                continue;
             }
-            time::sleep(POLL_INTERVAL).await;
+            match pids.len() - snapshots.len() {
+                0 => return Ok(snapshots),
+                pending_count => report_progress(BackupProgress::Capturing { pending_count }),
+            }
+            time::sleep(PROGRESS_INTERVAL).await;
         }
     }
 }

@@ -18,13 +18,14 @@ use zimra_protocol::{ErrorCode, SatelliteId};
 
 use super::cut::{Cut, select_snapshot};
 use super::manifest::{SnapshotFile, get_snapshot_path};
-use super::{BackupOptions, BackupProgress, FAULT_TIMEOUT, Failure, RETRY_INTERVAL};
+use super::{
+    BackupOptions, BackupProgress, FAULT_TIMEOUT, Failure, PROGRESS_INTERVAL, RETRY_INTERVAL,
+};
 use crate::AdminClient;
 use crate::maintenance::REQUEST_TIMEOUT;
 
 /// Each has one chunk in flight.
 const MAX_CONCURRENT_DOWNLOAD_COUNT: usize = 32;
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A satellite deletes its snapshot after 12 times as long without a request.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -150,6 +151,9 @@ impl AdminClient {
             File::open(directory).await?.sync_all().await
         };
         sync_file.await.with_context(describe_failure)?;
+        // This frees the files that only the snapshot keeps.
+        let request = BackupRequest::Release { backup_number: id.backup_number };
+        self.broadcast_backup_request(vec![satellite], request).await;
         Ok(SnapshotFile::new(size_bytes, &hasher))
     }
 

@@ -26,6 +26,7 @@ use crate::AdminClient;
 
 /// For how long a backup waits for a satellite to return, or for the cluster to permit a cut.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(60);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A satellite answers from memory.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +46,8 @@ pub struct BackupOptions {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum BackupProgress {
+    /// `pending_count` satellites are still linking their files. It is reported once a second.
+    Capturing { pending_count: usize },
     /// `copied_bytes` of the snapshots' `total_bytes` are downloaded. It is reported once a second.
     Copying { copied_bytes: u64, total_bytes: u64 },
     /// The backup starts again from a new cut, for this reason.
@@ -119,7 +122,7 @@ impl AdminClient {
     ) -> Result<Cut> {
         let mut deadline = None;
         loop {
-            match self.take_cut(request_interval).await {
+            match self.take_cut(request_interval, report_progress).await {
                 Ok(cut) => return Ok(cut),
                 Err(Failure::Fatal(error)) => return Err(error),
                 Err(Failure::Temporary(cause)) => {

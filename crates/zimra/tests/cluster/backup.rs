@@ -16,7 +16,7 @@ use crate::harness::{DHAKA, Environment, LAGOS, Server, copy_directory, wait_unt
 use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
 use crate::maintenance::{initialize_cluster, start_healthy_hosts};
 use crate::media::upload_file;
-use crate::operator_faults::UNLIMITED_MS;
+use crate::operator_faults::{UNLIMITED_MS, kill_satellites, list_replica_ids};
 
 const LIMA: &str = "-12.05,-77.04";
 const FILE_BYTES: usize = 40_000;
@@ -325,6 +325,12 @@ fn backup_succeeds_although_a_satellite_loses_its_disk() {
 }
 
 #[test]
+fn satellite_with_a_full_disk_gives_up_its_snapshot() {
+    let output = check_backup_with_fault("full-disk");
+    assert!(output.contains("nearly full") || output.contains("gave no snapshot"), "{output}");
+}
+
+#[test]
 fn three_hosts_are_restored_from_a_backup_that_lacks_one() {
     let environment = create_environment();
     initialize_cluster(&environment, 3);
@@ -356,8 +362,8 @@ fn backup_that_would_lack_two_voters_of_a_cell_fails() {
     let server = environment.start_cluster("--time-scale 0.001");
     User::sign_up(&server, "ada");
     environment.expect_success("status --wait-healthy");
-    let voters = crate::operator_faults::list_replica_ids(&environment.get_lagos_status());
-    crate::operator_faults::kill_satellites(&environment, &voters[..2], UNLIMITED_MS);
+    let voters = list_replica_ids(&environment.get_lagos_status());
+    kill_satellites(&environment, &voters[..2], UNLIMITED_MS);
     environment.expect_error("backup backup", "may have no current copy on the others");
     environment.expect_error("restore backup --data-dir restored", "was interrupted");
 }
