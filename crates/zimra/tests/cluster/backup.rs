@@ -12,7 +12,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use zimra_admin::{AdminClient, BackupOptions, Cluster};
 
-use crate::harness::{DHAKA, Environment, LAGOS, Server, copy_directory, wait_until};
+use crate::harness::{
+    DHAKA, Environment, LAGOS, SATELLITE_COUNT, Server, copy_directory, send_signal, wait_until,
+};
 use crate::http::{Conversation, User, get_text, list_texts, resume_cluster};
 use crate::maintenance::{initialize_cluster, start_healthy_hosts};
 use crate::media::upload_file;
@@ -267,11 +269,10 @@ fn replace_cluster(environment: &Environment, server: Server) -> Server {
     environment.start_server("up --data-dir restored-1")
 }
 
-fn has_snapshots(environment: &Environment) -> bool {
-    let directories =
-        fs::read_dir(environment.get_path("zimra-data/satellites")).unwrap().flatten();
-    let mut entries = directories.flat_map(|it| fs::read_dir(it.path())).flatten().flatten();
-    entries.any(|entry| entry.file_name().to_string_lossy().starts_with("snapshot-"))
+fn has_snapshot(environment: &Environment, id: u64) -> bool {
+    let entries = fs::read_dir(environment.get_path(&format!("zimra-data/satellites/{id}")));
+    let mut names = entries.into_iter().flatten().flatten().map(|entry| entry.file_name());
+    names.any(|name| name.to_string_lossy().starts_with("snapshot-"))
 }
 
 /// The requests take about 10 s, in which cells hand off and dozens of messages cause each other.
@@ -288,21 +289,32 @@ fn cut_is_consistent_although_the_satellites_are_asked_one_after_the_other() {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(admin.create_backup(&path, options, drop)).unwrap();
     });
-    wait_until("the snapshots are deleted", || !has_snapshots(&environment));
+    wait_until("the snapshots are deleted", || {
+        !(0..SATELLITE_COUNT).any(|id| has_snapshot(&environment, id.into()))
+    });
     let _server = replace_cluster(&environment, server);
     workload.check_restore(&environment, &before);
 }
 
-/// Returns the output of a backup under load, whose download meets `fault` on the owner of Lagos.
+/// Returns the output of a backup under load, whose download meets `fault` on a replica of a busy cell.
 fn check_backup_with_fault(fault: &str) -> String {
     let environment = create_environment();
     let server = environment.start_cluster("");
     let (workload, mut output) = (Workload::new(&environment), String::new());
     let before = workload.run_during(&environment, || {
-        let owner = environment.get_lagos_status()["owner"]["id"].take();
-        let backup = SlowBackup::start(&environment, "backup");
-        environment
-            .expect_success(&format!("fault {fault} --satellite {owner} --duration-ms 1000"));
+        // The download starts with the lowest ids, and is paused until the fault has had its effect.
+        let cells = [LAGOS, DHAKA, LIMA].map(|it| environment.get_status(&format!("--at {it}")));
+        let id =
+            cells.iter().flat_map(list_replica_ids).filter_map(|it| it.as_u64()).max().unwrap();
+        let get_pid = || environment.get_status("")["satellites"][id as usize]["pid"].take();
+        let (pid, backup) = (get_pid(), SlowBackup::start(&environment, "backup"));
+        send_signal(backup.0.id().into(), Signal::STOP);
+        assert!(has_snapshot(&environment, id));
+        environment.expect_success(&format!("fault {fault} --satellite {id}"));
+        wait_until("the fault has had its effect", || {
+            get_pid() != pid || !has_snapshot(&environment, id)
+        });
+        send_signal(backup.0.id().into(), Signal::CONT);
         let is_successful;
         (is_successful, output) = backup.wait_for_exit();
         assert!(is_successful, "{output}");

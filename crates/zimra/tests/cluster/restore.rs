@@ -1,4 +1,4 @@
-//! The backup and restore procedure of docs/operations.md.
+//! The restore of copied data directories, as in docs/operations.md.
 
 use std::fs;
 
