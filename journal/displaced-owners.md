@@ -69,6 +69,9 @@ of 0.3 or 0.4, which concentrates a city's handoffs. I did not measure that cost
 ## What limits it now
 
 - **The earlier bound of 41,000 was not reachable.** It divided zones freely, but Delhi's has 56,166 sessions, and Manila's and Mumbai's over 50,000 each.
+- **One worker carries a whole zone.** The busiest worker's median falls only from 79,500 to 58,900 sessions, and to 56,200 with eight workers instead of four. With `zone_resolution = 4`,
+  `owner_resolution = 3` and six workers it is 43,300, and the largest cell has 38,000. [One worker has served](handoff-latency.md#the-largest-cell-is-not-solved) the rates of about 27,000,
+  so the whole peak also needs a faster worker or a divided cell, whatever the schedule.
 - **Hosts are less even than satellites.** The busiest satellite does 2.2% of the work, and the busiest of 64 hosts 4.3%, because busy satellites of different regions meet on a host.
   After a loss, one successor alone does 4.2%, so more than 128 hosts gain little until a lost satellite's cells go to both followers.
 - I tried other assignments to 64 hosts in a throwaway model, whose figures differ a little from `host_figures`. None was kept, because none lowers the maximum after a loss much:
