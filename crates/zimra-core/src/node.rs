@@ -281,6 +281,11 @@ impl NodeCore {
         self.groups.engine.borrow().is_sync_awaited()
     }
 
+    /// Returns for how long the driver may delay the start of a sync without delaying any output.
+    pub fn get_sync_slack(&self) -> Duration {
+        self.groups.engine.borrow().get_sync_slack()
+    }
+
     /// Returns the commit round that this core starts at `now`, or would start to share the sync or
     /// the frames of any core's output. The least [`Round`] of a thread's cores is the one to join.
     pub fn find_round(&self, now: MonotonicTime, has_output: bool) -> Option<Round> {

@@ -8,6 +8,7 @@
 //! A busy thread of workers or of terminals gives half of them to a new one, and that of a single worker
 //! gives its terminals away. A light thread passes its components to one that has room, and ends.
 
+mod sync_timer;
 #[cfg(test)]
 mod tests;
 mod thread_loads;
@@ -24,6 +25,7 @@ use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_storage::SchedulerClock;
 use zimra_transport::read_monotonic_clock;
 
+use self::sync_timer::SyncTimer;
 pub(crate) use self::thread_loads::{Owner, ThreadLoads};
 use self::utilization::{Load, Sample, Utilization};
 use crate::arenas;
@@ -105,9 +107,11 @@ pub(crate) struct Runner {
     components: Components,
     /// The thread on which a light satellite runs. It never passes its components on.
     is_main: bool,
-    /// Both are empty between turns.
+    /// It is empty between turns.
     arrivals: Vec<Components>,
+    /// Between turns, it has only the log batches that `sync_timer` delays.
     output: TurnOutput,
+    sync_timer: SyncTimer,
 }
 
 impl Runner {
@@ -126,6 +130,7 @@ impl Runner {
             is_main: false,
             arrivals: Vec::new(),
             output: TurnOutput::default(),
+            sync_timer: SyncTimer::default(),
         })
     }
 
@@ -216,7 +221,28 @@ impl Runner {
         links.iter_mut().for_each(Links::release_memory);
         workers.iter_mut().for_each(Worker::release_memory);
         terminals.iter_mut().for_each(Terminals::release_memory);
+        self.submit_log_batches();
         self.output = TurnOutput::default();
+    }
+
+    /// A worker's batches must all be submitted before it leaves the thread, to stay in order.
+    fn submit_log_batches(&mut self) {
+        self.sync_timer = SyncTimer::default();
+        if !self.output.log_submissions.is_empty() {
+            self.satellite.wal.submit_batches(&mut self.output.log_submissions);
+        }
+    }
+
+    /// Submits the log batches, unless all of their workers can wait for the next turn.
+    fn submit_due_log_batches(&mut self, now: MonotonicTime) {
+        let submissions = &self.output.log_submissions;
+        let has_batch = |worker: &&Worker| submissions.iter().any(|it| it.worker == worker.index);
+        let workers = self.components.workers.iter().filter(has_batch);
+        if let Some(slack) = workers.map(|it| it.core.get_sync_slack()).min()
+            && !self.sync_timer.try_delay(now + slack, self.event_loop.pacer.get_pause_end(now))
+        {
+            self.submit_log_batches();
+        }
     }
 
     /// Starts a new interval. Until it has ended, nothing merges into this thread.
@@ -239,6 +265,7 @@ impl Runner {
 
     /// Moves components to a new thread. A process that is out of file descriptors keeps them here.
     fn split_thread(&mut self) {
+        self.submit_log_batches();
         let Components { links, workers, terminals } = &mut self.components;
         let (moved_worker_count, moved_shard_count) = match (links.is_some(), workers.len()) {
             (true, 0) => return,
@@ -272,6 +299,7 @@ impl Runner {
     /// Publishes the thread's `load`, and passes its components to threads that have room for them.
     /// Returns whether it did.
     fn merge_thread(&mut self, load: f64) -> bool {
+        self.submit_log_batches();
         let Self { satellite, components, is_main, .. } = self;
         let (owner, loads) = (components.get_owner(), &satellite.thread_loads);
         components.record_load(loads, load);
@@ -328,6 +356,7 @@ impl Runner {
         deadline: Option<MonotonicTime>,
     ) -> io::Result<Option<MonotonicTime>> {
         self.event_loop.reset_signal();
+        let deadline = deadline.into_iter().chain(self.sync_timer.poll_timeout()).min();
         let has_messages = self.components.find_oldest_message().is_some();
         let Components { links, workers, terminals } = &mut self.components;
         let deadline = match &workers[..] {
@@ -373,9 +402,8 @@ impl Runner {
                 }
             }
         }
-        if !output.log_submissions.is_empty() {
-            satellite.wal.submit_batches(&mut output.log_submissions);
-        }
+        self.submit_due_log_batches(now.monotonic);
+        let Self { satellite, components: Components { workers, .. }, output, .. } = self;
         if !output.link_messages.is_empty() {
             satellite.start_links().offer_messages(output.link_messages.drain(..));
         }

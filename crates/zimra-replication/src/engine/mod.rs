@@ -379,6 +379,16 @@ impl<M: StateMachine> Engine<M> {
         self.context.disk.is_sync_awaited() || !self.context.checkpoint_writer.is_idle()
     }
 
+    /// Returns for how long the sync of a new batch may start later without delaying any output. A
+    /// commit waits a round trip for the follower's sync anyway; a quarter of that remains as a margin.
+    pub fn get_sync_slack(&self) -> Duration {
+        if self.is_sync_awaited() {
+            return Duration::ZERO;
+        }
+        let round_trips = self.context.peers.iter().map(|(_, peer)| peer.get_round_trip());
+        round_trips.min().unwrap_or_default() * 3 / 4
+    }
+
     /// Returns the next operations for the write-ahead log, with their batch number for
     /// [`Self::handle_synced`]. An empty batch probes the disk, and must be synced too.
     pub fn poll_log_batch(&mut self) -> Option<(u64, Vec<LogOperation>)> {

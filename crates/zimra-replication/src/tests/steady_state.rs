@@ -48,6 +48,17 @@ fn holder_awaits_its_sync_only_if_the_follower_has_acknowledged_first() {
 }
 
 #[test]
+fn only_the_holders_sync_has_slack() {
+    let mut cluster = Cluster::start();
+    cluster.propose(0, 0).unwrap();
+    while !cluster.get_engine(1).is_sync_awaited() {
+        assert!(cluster.step(cluster.now + from_ms(100)));
+    }
+    let slacks = [0, 1].map(|node| cluster.get_engine(node).get_sync_slack());
+    assert_eq!(slacks, [2 * cluster.latency * 3 / 4, from_ms(0)]);
+}
+
+#[test]
 fn third_voter_receives_entries_in_batches() {
     let mut cluster = Cluster::start();
     let initial_counts = [1, 2].map(|node| cluster.count_operations(node));
