@@ -46,6 +46,10 @@ impl<M: StateMachine> Engine<M> {
 
     /// Starts loading what each group accesses if it commits up to the index given with it.
     fn prefetch_commits(&self, commits: impl Iterator<Item = (GroupId, u64)> + Clone) {
+        // Each step moves batches of over a kilobyte, even empty ones, and most frames commit nothing.
+        if commits.clone().next().is_none() {
+            return;
+        }
         self.prefetch_replicas(commits.clone().map(|(group, _)| group));
         let mut commands = PrefetchBatch::new();
         for (group, index) in commits {
@@ -56,6 +60,8 @@ impl<M: StateMachine> Engine<M> {
         for (_, command) in &commands {
             prefetch_value(*command);
         }
-        M::prefetch_commands(&commands);
+        if !commands.is_empty() {
+            M::prefetch_commands(&commands);
+        }
     }
 }

@@ -32,8 +32,12 @@ pub(crate) fn prefetch_sends<'a>(targets: impl Iterator<Item = (&'a CellState, S
             }
         }
     }
-    Streams::prefetch_tails(streams.into_iter());
-    Inboxes::prefetch_updates(inboxes.into_iter());
+    if !streams.is_empty() {
+        Streams::prefetch_tails(streams.iter().copied());
+    }
+    if !inboxes.is_empty() {
+        Inboxes::prefetch_updates(inboxes.iter().copied());
+    }
 }
 
 pub(super) fn append_message(
