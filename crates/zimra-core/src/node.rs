@@ -14,6 +14,7 @@ use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus, StandbyStatus};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
+use zimra_protocol::prefetch::prefetch_shared_value;
 use zimra_protocol::{
     Error, GroupId, Histogram, LEASES_PER_RECOVERY, LogOperation, LogRecord, MemoryPart,
     MonotonicTime, Now, Priority, SatelliteId, WorkerAddress,
@@ -236,6 +237,7 @@ impl NodeCore {
     /// proves that the state is no older than any request in the input, however long the process
     /// is paused afterwards.
     pub fn advance(&mut self, now: Now, outputs: &mut impl Outputs) {
+        self.prefetch_components();
         self.set_time(now);
         let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout);
         let network_delay = self.groups.measure_network_delay();
@@ -344,6 +346,15 @@ impl NodeCore {
         let content = self.groups.engine.borrow().get_standby_content(group)?.clone();
         let (GroupState::Cell(state), _) = content.apply_entries(group).ok()? else { return None };
         Some(state)
+    }
+
+    /// Every turn reads these one after another, and other processes have run since the last one.
+    fn prefetch_components(&self) {
+        prefetch_shared_value(Rc::as_ptr(&self.worker));
+        prefetch_shared_value(Rc::as_ptr(&self.scheduler));
+        prefetch_shared_value(Rc::as_ptr(&self.groups));
+        prefetch_shared_value(Rc::as_ptr(&self.sender));
+        prefetch_shared_value(Rc::as_ptr(&self.leases));
     }
 
     fn set_time(&self, now: Now) {

@@ -25,7 +25,8 @@ impl SyncTimer {
         pause_end: Option<MonotonicTime>,
     ) -> bool {
         let deadline = self.0.map_or(deadline, |delay| delay.deadline.min(deadline));
-        self.0 = pause_end.filter(|it| *it <= deadline).map(|pause_end| Delay { deadline, pause_end });
+        self.0 =
+            pause_end.filter(|it| *it <= deadline).map(|pause_end| Delay { deadline, pause_end });
         self.0.is_some()
     }
 
