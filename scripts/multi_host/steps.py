@@ -53,35 +53,24 @@ class Machine:
         # A host must find its configuration after a real power loss.
         os.sync()
         if self.name in self.plan.hosts:
-            command = self._build_bench_command("preload", "--data-dir", self.cluster)
-            command += ["--host", self.name, "--start-time", str(self.plan.start_time)]
-            subprocess.run(command, check=True)
+            if self._start_supervisor("preload").wait():
+                log = self._get_path("preload", "log").read_text()
+                raise RuntimeError(f"the preload of {self.name} failed:\n{log}")
             print(f"preloaded {self.plan.start_time - time.time():.0f} s before the start time")
 
     def start_processes(self) -> None:
         """Starts this machine's satellites or generators. It also restarts a host."""
         time.sleep(max(0, self.plan.start_time - time.time()))
         for role, names in zip(ROLES, (self.plan.hosts, self.plan.generators), strict=True):
-            if self.name not in names:
-                continue
-            command = [sys.executable, str(PROGRAM_DIRECTORY), "step", "--machine", self.name]
-            command += ["--work-directory", str(self.work_directory)]
-            command += ["--output-directory", str(self.output_directory), "supervise", role]
-            with self._get_path(role, "log").open("a") as log:
-                supervisor = subprocess.Popen(
-                    command,
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    start_new_session=True,
-                )
-            self._get_path(role, "pid").write_text(str(supervisor.pid))
+            if self.name in names:
+                self._start_supervisor(role)
 
     def supervise_role(self, role: str) -> None:
         """Runs the program of `role`, timestamps its output and samples its usage."""
         limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
         command = self._build_role_command(role)
+        print(f"{time.time():.3f} started", flush=True)
         child = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         signal.signal(signal.SIGTERM, lambda *_: child.terminate())
 
@@ -91,11 +80,13 @@ class Machine:
 
         thread = threading.Thread(target=copy_output)
         thread.start()
+        sampler = usage.Sampler(child.pid, self.work_directory)
         while child.poll() is None:
-            usage.append_sample(self._get_path(role, "usage"), child.pid, self.work_directory)
+            sampler.append_sample(self._get_path(role, "usage"))
             time.sleep(usage.SAMPLE_INTERVAL_S)
         thread.join()
         print(f"{time.time():.3f} exit code {child.returncode}")
+        sys.exit(child.returncode != 0)
 
     def wait_for_measurement(self) -> None:
         """Prints the Unix time at which the warm-up ended."""
@@ -141,12 +132,23 @@ class Machine:
 
     def stop_processes(self) -> None:
         """Ends this machine's programs, and deletes its data except a kept history."""
-        for role in ROLES:
+        for role in ("preload", *ROLES):
             with suppress(FileNotFoundError, ProcessLookupError):
                 stop_supervisor(int(self._get_path(role, "pid").read_text()))
         shutil.rmtree(self.cluster, ignore_errors=True)
         for path in self.work_directory.glob("zimra-history-*"):
             print(f"{self.name} keeps the history of a broken promise in {path}")
+
+    def _start_supervisor(self, role: str) -> subprocess.Popen[bytes]:
+        command = [sys.executable, str(PROGRAM_DIRECTORY), "step", "--machine", self.name]
+        command += ["--work-directory", str(self.work_directory)]
+        command += ["--output-directory", str(self.output_directory), "supervise", role]
+        with self._get_path(role, "log").open("a") as log:
+            supervisor = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        self._get_path(role, "pid").write_text(str(supervisor.pid))
+        return supervisor
 
     def _get_path(self, role: str, extension: str) -> Path:
         return self.output_directory / f"{role}.{extension}"
@@ -156,6 +158,9 @@ class Machine:
         return [str(self.bundle / "zimra-bench"), subcommand, *arguments, *map(str, options)]
 
     def _build_role_command(self, role: str) -> list[str]:
+        if role == "preload":
+            options = ["--host", self.name, "--start-time", str(self.plan.start_time)]
+            return self._build_bench_command("preload", "--data-dir", self.cluster, *options)
         if role == "satellites":
             options = ["--data-dir", str(self.cluster), "--host", self.name, "--no-terminal"]
             return [str(self.bundle / "zimra"), "up", *options]

@@ -4,12 +4,19 @@ import json
 import os
 import shutil
 import time
+from contextlib import suppress
 from dataclasses import asdict, dataclass
+from itertools import pairwise
 from pathlib import Path
 
 SAMPLE_INTERVAL_S = 1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+DISK_THREAD_PREFIXES = ("wal", "log-", "archive")
+# The other threads' time in user space and in the kernel, and all threads' waits for a core.
+THREAD_COUNTERS = ["computing_cores", "system_call_cores", "disk_thread_cores", "run_queue_cores"]
+
+Times = dict[str, float]
 
 
 @dataclass(frozen=True)
@@ -30,16 +37,28 @@ def list_children(pid: int) -> list[int]:
         return []
 
 
-def read_cpu_times(root_pid: int) -> dict[str, float]:
-    """Reads the CPU time of the process `root_pid` and of its children."""
-    cpu_times_s = {}
-    for pid in [root_pid, *list_children(root_pid)]:
-        try:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        except OSError:
-            continue
-        cpu_times_s[str(pid)] = (int(fields[11]) + int(fields[12])) / TICKS_PER_S
-    return cpu_times_s
+def read_cpu_times(path: Path) -> tuple[str, float, float]:
+    """Reads the name, the user time and the kernel time from the `stat` file at `path`."""
+    head, _, tail = path.read_text().rpartition(")")
+    fields = tail.split()
+    return head.partition("(")[2], int(fields[11]) / TICKS_PER_S, int(fields[12]) / TICKS_PER_S
+
+
+def read_thread_times(path: Path) -> Times:
+    """Reads the times of the thread whose directory is `path`, by the names of THREAD_COUNTERS."""
+    name, user_s, kernel_s = read_cpu_times(path / "stat")
+    times_s = {"run_queue_cores": int((path / "schedstat").read_text().split()[1]) / 1e9}
+    if name.startswith(DISK_THREAD_PREFIXES):
+        return times_s | {"disk_thread_cores": user_s + kernel_s}
+    return times_s | {"computing_cores": user_s, "system_call_cores": kernel_s}
+
+
+def read_disk_counters() -> dict[str, float]:
+    rows = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+    return {
+        "disk_busy_percent": max((int(row[12]) for row in rows), default=0) / 10,
+        "written_mb_per_s": max((int(row[9]) for row in rows), default=0) * 512 / 1e6,
+    }
 
 
 def read_counters() -> dict[str, float]:
@@ -72,10 +91,49 @@ def read_gauges(directory: Path) -> dict[str, float]:
     }
 
 
-def append_sample(path: Path, root_pid: int, directory: Path) -> None:
-    sample = Sample(time.time(), read_counters(), read_gauges(directory), read_cpu_times(root_pid))
-    with path.open("a") as file:
-        print(json.dumps(asdict(sample)), file=file)
+class Sampler:
+    """Samples the process `root_pid` and its children. It adds up threads, because they end."""
+
+    def __init__(self, root_pid: int, directory: Path) -> None:
+        self.root_pid, self.directory = root_pid, directory
+        self.sampled_at = time.time()
+        self.thread_times_s: dict[Path, Times] = {}
+        self.totals_s = dict.fromkeys(THREAD_COUNTERS, 0.0)
+
+    def append_sample(self, path: Path) -> None:
+        cpu_times_s, thread_times_s = {}, {}
+        for pid in [self.root_pid, *list_children(self.root_pid)]:
+            with suppress(OSError):
+                cpu_times_s[str(pid)] = sum(read_cpu_times(Path(f"/proc/{pid}/stat"))[1:])
+                for thread in Path(f"/proc/{pid}/task").iterdir():
+                    with suppress(OSError):
+                        thread_times_s[thread] = read_thread_times(thread)
+        gauges = self._add_threads(thread_times_s) | read_gauges(self.directory)
+        counters = self.totals_s | read_counters() | read_disk_counters()
+        sample = Sample(time.time(), *map(round_values, (counters, gauges, cpu_times_s)))
+        with path.open("a") as file:
+            print(json.dumps(asdict(sample)), file=file)
+
+    def _add_threads(self, thread_times_s: dict[Path, Times]) -> dict[str, float]:
+        """Returns the gauges of the thread that ran longest since the previous sample."""
+        interval_s = max(time.time() - self.sampled_at, SAMPLE_INTERVAL_S)
+        busiest_s = (0.0, 0.0)
+        for thread, times_s in thread_times_s.items():
+            previous_s = self.thread_times_s.get(thread, {})
+            increases_s = {name: it - previous_s.get(name, 0) for name, it in times_s.items()}
+            for name, increase_s in increases_s.items():
+                self.totals_s[name] += increase_s
+            queued_s = increases_s.pop("run_queue_cores")
+            busiest_s = max(busiest_s, (sum(increases_s.values()), queued_s))
+        self.sampled_at, self.thread_times_s = time.time(), thread_times_s
+        return {
+            "busiest_thread_cores": busiest_s[0] / interval_s,
+            "busiest_thread_run_queue_cores": busiest_s[1] / interval_s,
+        }
+
+
+def round_values(values: dict[str, float]) -> dict[str, float]:
+    return {name: round(value, 2) for name, value in values.items()}
 
 
 def load_samples(path: Path) -> list[Sample]:
@@ -93,3 +151,9 @@ def compute_rates(first: Sample, second: Sample) -> dict[str, float]:
     rates = {name: (it - first.counters[name]) / interval_s for name, it in second.counters.items()}
     processes = {"process_cores": sum(cores), "busiest_process_cores": max(cores, default=0)}
     return processes | rates | second.gauges
+
+
+def list_rates(samples: list[Sample]) -> list[dict[str, float]]:
+    """Leaves out an interval with a restart, which resets the counters of threads."""
+    rates = [compute_rates(*pair) for pair in pairwise(samples)]
+    return [rate for rate in rates if rate["run_queue_cores"] >= 0]

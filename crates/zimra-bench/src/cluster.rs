@@ -1,5 +1,6 @@
 //! What every benchmark needs of its cluster: the executable, the id cipher and a health check.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -30,9 +31,22 @@ pub(crate) fn load_cipher(cluster: &Cluster) -> Result<IdCipher> {
 pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Result<ClusterStatus> {
     let (progress, start) = (progress::start_stage(stage, 1), Instant::now());
     let mut print_time = PRINT_INTERVAL;
+    let (mut healthy_after, host_count) = (BTreeMap::new(), admin.get_cluster().config.hosts.len());
     loop {
         let status = admin.get_cluster_status().await;
+        let unhealthy_hosts = list_unhealthy_hosts(&status);
+        healthy_after.retain(|host: &String, _| !unhealthy_hosts.contains(host.as_str()));
+        for host in &admin.get_cluster().config.hosts {
+            if !unhealthy_hosts.contains(host.as_str()) {
+                healthy_after.entry(host.clone()).or_insert(start.elapsed());
+            }
+        }
         if status.healthy {
+            if progress.is_hidden() && host_count > 1 {
+                for (host, time) in healthy_after {
+                    eprintln!("  {host} was healthy after {:.1} s", time.as_secs_f64());
+                }
+            }
             return Ok(status);
         }
         let problems = format!(
@@ -59,4 +73,16 @@ pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Resu
         progress.set_message(problems);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Lists the hosts with a failed satellite, or with a voter or archive copy that lacks its peers.
+fn list_unhealthy_hosts(status: &ClusterStatus) -> BTreeSet<&str> {
+    let groups = [&status.unavailable, &status.under_replicated, &status.lagging_standbys];
+    let shards = &status.under_replicated_archive_shards;
+    (status.unreachable.iter())
+        .chain(status.faults.iter().map(|fault| &fault.satellite))
+        .chain(groups.into_iter().flatten().flat_map(|group| &group.voters))
+        .chain(shards.iter().flat_map(|shard| &shard.unconfirmed))
+        .map(|id| status.satellites[usize::from(id.0)].host.as_str())
+        .collect()
 }

@@ -89,6 +89,9 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
         "thread_lateness.workers.count",
         "thread_lateness.wal.count",
         "confirmation_round_trip.p50_ms",
+        "write_stage.batching.p99_ms",
+        "write_stage.commit.p50_ms",
+        "write_stage.execution.p50_ms",
     ];
     for name in names.map(String::from).into_iter().chain(parts.map(|it| format!("memory.{it}_mb")))
     {

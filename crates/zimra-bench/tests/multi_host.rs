@@ -26,6 +26,9 @@ fn script_does_a_whole_run_with_a_host_fault() {
     let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
     assert!(output.status.success() && text.contains("PASSED"), "{text}");
     assert!(text.contains("| 127.0.0.1 (satellites) |") && text.contains("| 127.0.0.5 (load) |"));
+    for phase in ["preload (4", "start (4", "session start (2", "load (2", "read-back (2"] {
+        assert!(text.contains(&format!("| {phase} finished) |")), "{text}");
+    }
 
     let report = fs::read(directory.join("results/127.0.0.4/report.json")).unwrap();
     let metrics = &serde_json::from_slice::<serde_json::Value>(&report).unwrap()["metrics"];

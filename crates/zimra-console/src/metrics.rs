@@ -87,7 +87,11 @@ impl Collector for SatelliteCollector {
         })?;
         self.encode_histograms(encoder, "thread_lateness_seconds", |key| match key {
             HistogramKey::ThreadLateness(thread) => Some(vec![("thread", thread)]),
-            HistogramKey::ConfirmationRoundTrip => None,
+            _ => None,
+        })?;
+        self.encode_histograms(encoder, "write_stage_seconds", |key| match key {
+            HistogramKey::WriteStage(stage) => Some(vec![("stage", stage.as_str())]),
+            _ => None,
         })?;
         self.encode_histograms(encoder, "confirmation_round_trip_seconds", |key| {
             (*key == HistogramKey::ConfirmationRoundTrip).then(Vec::new)

@@ -280,8 +280,9 @@ impl Groups {
             _ => Urgency::Request,
         };
         // The running call may have checked an old state, under a lease before the current one.
+        let now = self.worker.get_time().monotonic;
         let proposal = (confirmation != Some(false))
-            .then(|| self.proposals.borrow_mut().queue_command(group, command, urgency));
+            .then(|| self.proposals.borrow_mut().queue_command(now, group, command, urgency));
         async move { proposal.ok_or(ErrorCode::NotHolder)?.await }
     }
 

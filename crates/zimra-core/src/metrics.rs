@@ -1,6 +1,24 @@
-//! The core's counters.
+//! The core's counters and histograms.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use zimra_protocol::Histogram;
+use zimra_protocol::admin::{HistogramKey, WriteStage};
+
+#[derive(Default)]
+pub(crate) struct WriteStages(RefCell<[Histogram; WriteStage::ALL.len()]>);
+
+impl WriteStages {
+    pub(crate) fn add_sample(&self, stage: WriteStage, duration: Duration) {
+        self.0.borrow_mut()[stage as usize].add_sample(duration);
+    }
+
+    pub(crate) fn list_histograms(&self) -> Vec<(HistogramKey, Histogram)> {
+        let keys = WriteStage::ALL.map(HistogramKey::WriteStage);
+        keys.into_iter().zip(self.0.borrow().clone()).collect()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Counter(Cell<u64>);
@@ -16,6 +34,7 @@ macro_rules! define_counters {
         #[derive(Default)]
         pub(crate) struct Counters {
             $($(#[$documentation])* pub(crate) $name: Counter,)*
+            pub(crate) write_stages: WriteStages,
         }
 
         impl Counters {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zimra_config::ClusterConfig;
 use zimra_orbit::Schedule;
-use zimra_protocol::admin::AdminResponse;
+use zimra_protocol::admin::{AdminResponse, HistogramKey};
 use zimra_protocol::admin::{CoreRequest, LeaseEvent, ReplicaFilter, ReplicaStatus, StandbyStatus};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::codec::{self, DecodeError};
@@ -319,9 +319,12 @@ impl NodeCore {
         self.get_status().list_metrics()
     }
 
-    /// Returns the round trips of the requests that confirm a lease for reads.
-    pub fn get_confirmation_round_trips(&self) -> Histogram {
-        self.groups.engine.borrow().get_confirmation_round_trips().clone()
+    /// Returns the distributions of the stages of writes, and of the confirmation of reads.
+    pub fn list_histograms(&self) -> Vec<(HistogramKey, Histogram)> {
+        let round_trips = self.groups.engine.borrow().get_confirmation_round_trips().clone();
+        let mut histograms = self.worker.counters.write_stages.list_histograms();
+        histograms.push((HistogramKey::ConfirmationRoundTrip, round_trips));
+        histograms
     }
 
     /// Returns the groups with a local replica, in ascending order.

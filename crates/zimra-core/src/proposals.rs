@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
+use zimra_protocol::admin::WriteStage;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{Error, ErrorCode, GroupId, LeaseNumber, MonotonicTime};
 use zimra_replication::{Engine, ProposalId, ProposeError};
@@ -67,17 +68,31 @@ pub enum Round {
 
 type ResultSender = oneshot::Sender<Result<ProposalResult, Error>>;
 
+struct Waiter {
+    sender: ResultSender,
+    /// When the command was queued, and then submitted. It is `None` if no user waits.
+    stage_started_at: Option<MonotonicTime>,
+}
+
+impl Waiter {
+    fn finish_stage(&mut self, stage: WriteStage, now: MonotonicTime, counters: &Counters) {
+        if let Some(started_at) = &mut self.stage_started_at {
+            counters.write_stages.add_sample(stage, now - std::mem::replace(started_at, now));
+        }
+    }
+}
+
 /// The engine bounds the uncommitted commands, and ends every proposal in bounded time.
 #[derive(Default)]
 pub(crate) struct Proposals {
     round_interval: Duration,
-    queued: Vec<(GroupId, Bytes, ResultSender)>,
+    queued: Vec<(GroupId, Bytes, Waiter)>,
     queued_bytes: usize,
     /// The highest of the queued commands.
     urgency: Urgency,
     last_round_at: MonotonicTime,
     was_sync_shared: bool,
-    in_flight: FxHashMap<ProposalId, (LeaseNumber, ResultSender)>,
+    in_flight: FxHashMap<ProposalId, (LeaseNumber, Waiter)>,
 }
 
 impl Proposals {
@@ -88,11 +103,15 @@ impl Proposals {
     /// Resolves `proposal` with the result built from the lease number under which it was made.
     pub(crate) fn complete_proposal(
         &mut self,
+        now: MonotonicTime,
         proposal: Option<ProposalId>,
+        counters: &Counters,
         build_result: impl FnOnce(LeaseNumber) -> ProposalResult,
     ) {
-        if let Some((lease_number, sender)) = proposal.and_then(|id| self.in_flight.remove(&id)) {
-            _ = sender.send(Ok(build_result(lease_number)));
+        if let Some((lease_number, mut waiter)) = proposal.and_then(|id| self.in_flight.remove(&id))
+        {
+            waiter.finish_stage(WriteStage::Commit, now, counters);
+            _ = waiter.sender.send(Ok(build_result(lease_number)));
         }
     }
 
@@ -104,6 +123,7 @@ impl Proposals {
     /// Queues `command` now. After `NotHolder` the command may or may not be applied.
     pub(crate) fn queue_command(
         &mut self,
+        now: MonotonicTime,
         group: GroupId,
         command: Bytes,
         urgency: Urgency,
@@ -111,7 +131,8 @@ impl Proposals {
         let (sender, receiver) = oneshot::channel();
         self.queued_bytes += command.len();
         self.urgency = self.urgency.max(urgency);
-        self.queued.push((group, command, sender));
+        let stage_started_at = (urgency > Urgency::Background).then_some(now);
+        self.queued.push((group, command, Waiter { sender, stage_started_at }));
         receiver.map(|result| result.unwrap_or_else(|_| Err(ErrorCode::NotHolder.into())))
     }
 
@@ -180,19 +201,20 @@ impl Proposals {
         let Proposals { queued, queued_bytes, urgency, last_round_at, in_flight, .. } = self;
         (*queued_bytes, *urgency, *last_round_at) = (0, Urgency::Background, now);
         let mut is_any_refused = false;
-        for (group, command, sender) in queued.drain(..) {
+        for (group, command, mut waiter) in queued.drain(..) {
+            waiter.finish_stage(WriteStage::Batching, now, counters);
             counters.proposals.increment();
             match engine.propose(now, group, command) {
                 Ok(proposal) => {
                     let lease_number = engine.get_lease(group).map_or(0, |hint| hint.lease_number);
-                    in_flight.insert(proposal, (lease_number, sender));
+                    in_flight.insert(proposal, (lease_number, waiter));
                 }
                 Err(error) => {
                     let code = match error {
                         ProposeError::NotHolder => ErrorCode::NotHolder,
                         ProposeError::Overloaded => ErrorCode::Overloaded,
                     };
-                    _ = sender.send(Err(code.into()));
+                    _ = waiter.sender.send(Err(code.into()));
                     is_any_refused = true;
                 }
             }
@@ -225,16 +247,37 @@ mod tests {
         use Urgency::{Background, Continuation, Request};
         let (mut proposals, engine) = create_proposals();
         let deadlines = [Background, Request, Continuation, Request].map(|urgency| {
-            drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), urgency));
+            drop(proposals.queue_command(
+                to_time(101),
+                GroupId::Directory(0),
+                Bytes::new(),
+                urgency,
+            ));
             proposals.get_round_deadline(to_time(101), &engine).unwrap()
         });
         assert_eq!(deadlines, [300, 110, 104, 104].map(to_time));
     }
 
     #[test]
+    fn each_stage_starts_when_the_previous_one_ends() {
+        let (counters, sender) = (Counters::default(), oneshot::channel().0);
+        let mut waiter = Waiter { sender, stage_started_at: Some(to_time(100)) };
+        waiter.finish_stage(WriteStage::Batching, to_time(107), &counters);
+        waiter.finish_stage(WriteStage::Commit, to_time(120), &counters);
+        let histograms = counters.write_stages.list_histograms();
+        let sums_ms = Vec::from_iter(histograms.iter().map(|(_, it)| it.get_sum().as_millis()));
+        assert_eq!(sums_ms, [0, 7, 13, 0]);
+    }
+
+    #[test]
     fn core_joins_the_round_or_the_sync_of_another_core() {
         let (mut proposals, engine) = create_proposals();
-        drop(proposals.queue_command(GroupId::Directory(0), Bytes::new(), Urgency::Request));
+        drop(proposals.queue_command(
+            to_time(101),
+            GroupId::Directory(0),
+            Bytes::new(),
+            Urgency::Request,
+        ));
         assert_eq!(proposals.get_round_deadline(to_time(101), &engine), Some(to_time(110)));
 
         assert_eq!(proposals.find_round(to_time(105), true), None);

@@ -38,7 +38,7 @@ pub(crate) enum Message {
         standby_copies: Vec<StandbyStatus>,
         compared_archive_peers: Vec<SatelliteId>,
         metrics: Vec<(&'static str, u64)>,
-        round_trips: Histogram,
+        histograms: Vec<(HistogramKey, Histogram)>,
     },
 }
 
@@ -215,15 +215,16 @@ impl Admin {
                 standby_copies,
                 compared_archive_peers,
                 metrics,
-                round_trips,
+                histograms,
             } => self.merge_reply(id, |merged| {
                 if let Ok(AdminResponse::Status(status)) = merged {
                     status.replicas.extend(replicas);
                     status.standby_copies.extend(standby_copies);
                     status.compared_archive_peers.extend(compared_archive_peers);
                     add_metrics(status, metrics);
-                    let histogram = status.histograms.entry(HistogramKey::ConfirmationRoundTrip);
-                    histogram.or_default().add_histogram(&round_trips);
+                    for (key, histogram) in histograms {
+                        status.histograms.entry(key).or_default().add_histogram(&histogram);
+                    }
                 }
             }),
         }

@@ -90,7 +90,7 @@ impl Links {
                         standby_copies: Vec::new(),
                         compared_archive_peers: Vec::new(),
                         metrics,
-                        round_trips: Default::default(),
+                        histograms: Vec::new(),
                     };
                     self.satellite.start_admin().send_message(status);
                 }

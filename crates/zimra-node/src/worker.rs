@@ -211,7 +211,7 @@ impl Worker {
         ]);
         let standby_copies = self.core.list_standby_copies(&filter);
         let (replicas, satellite) = (self.core.list_replicas(filter), self.satellite.clone());
-        let round_trips = self.core.get_confirmation_round_trips();
+        let histograms = self.core.list_histograms();
         let compared_archive_peers = self.core.list_compared_archive_peers();
         let send_status = move |metrics| {
             let status = admin::Message::WorkerStatus {
@@ -220,7 +220,7 @@ impl Worker {
                 standby_copies,
                 compared_archive_peers,
                 metrics,
-                round_trips,
+                histograms,
             };
             satellite.start_admin().send_message(status);
         };

@@ -190,6 +190,36 @@ pub enum HistogramKey {
     ThreadLateness(String),
     /// From a holder's request to confirm its lease for reads until it handled the voter's answer.
     ConfirmationRoundTrip,
+    /// The time that a write spent in this stage.
+    WriteStage(WriteStage),
+}
+
+/// A part of a write's time on a satellite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WriteStage {
+    /// From the arrival of a client's write until it was admitted.
+    Admission,
+    /// From a command that a user waits for until its commit round started.
+    Batching,
+    /// From the start of that round until the command was applied.
+    Commit,
+    /// From the admission of a client's write until its result, with all its commands and calls.
+    Execution,
+}
+
+impl WriteStage {
+    /// All stages, in the order of their discriminants.
+    pub const ALL: [Self; 4] = [Self::Admission, Self::Batching, Self::Commit, Self::Execution];
+
+    /// Returns the stage's name in metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Admission => "admission",
+            Self::Batching => "batching",
+            Self::Commit => "commit",
+            Self::Execution => "execution",
+        }
+    }
 }
 
 /// The voters of a group at a committed entry. The greater value is newer.

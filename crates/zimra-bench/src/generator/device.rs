@@ -8,7 +8,7 @@ use zimra_history::{Call, Operation, Record, Reply};
 use zimra_protocol::api::{self, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp, Token};
 
-use super::{Generator, Progress, Terminal};
+use super::{Generator, Terminal};
 use crate::clock;
 use crate::population::derive_token;
 use crate::samples::{Sample, SampleKind};
@@ -109,10 +109,7 @@ impl Device {
         let error = result.as_ref().err().map(|error| error.code);
         // An expired cursor is an answer, upon which the application loads the list again.
         let error = error.filter(|code| *code != ErrorCode::CursorExpired);
-        generator.progress.update(|total| Progress {
-            operation_count: total.operation_count + 1,
-            error_count: total.error_count + u64::from(error.is_some()),
-        });
+        generator.progress.borrow_mut().count_request(error.is_some());
         if let Some(label) = label {
             generator.write_sample(&Sample {
                 generator_lag: start - label.scheduled_at,

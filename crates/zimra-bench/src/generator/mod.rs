@@ -19,6 +19,7 @@ mod settled_reads;
 mod sign_ins;
 mod terminal;
 mod timer_wheel;
+mod totals;
 mod workload;
 mod writes;
 
@@ -30,7 +31,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
 use zimra_history::{Record, Translator};
@@ -41,7 +41,8 @@ pub(crate) use self::processes::{run_generators, serve_coordinator};
 use self::reactor::Reactor;
 use self::read_back::WriteLog;
 use self::settled_reads::Readers;
-use self::terminal::Terminal;
+use self::terminal::{SESSION_START_SHARE, Terminal};
+use self::totals::{Phase, Progress};
 pub(crate) use self::workload::list_terminal_cells;
 use crate::clock;
 use crate::cluster::load_cipher;
@@ -54,13 +55,6 @@ use crate::samples::{Sample, TerminalMove};
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
 const MAX_LAG: Duration = Duration::from_secs(5);
-
-/// A generator's running totals.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Progress {
-    operation_count: u64,
-    error_count: u64,
-}
 
 struct Outputs {
     history: HistoryFile,
@@ -80,10 +74,12 @@ struct Generator {
     translator: Translator,
     reactor: Rc<Reactor>,
     tasks: TaskTracker,
+    /// The sessions that start with the warm-up and have not opened their event stream yet.
+    session_starts: TaskTracker,
     device_count: Cell<u32>,
     /// The account of the newest ordinary session.
     last_account: Cell<Option<AccountKey>>,
-    progress: Cell<Progress>,
+    progress: RefCell<Progress>,
     write_log: RefCell<WriteLog>,
     readers: RefCell<Readers>,
     final_read_answered_at: Cell<Timestamp>,
@@ -96,22 +92,26 @@ async fn run_generator(
     plan: RunPlan,
     index: u16,
     is_settled: oneshot::Receiver<bool>,
-    report: impl Fn(Progress),
+    report: impl Fn(&Progress),
 ) -> Result<()> {
     let generator = Rc::new(Generator::new(plan, index)?);
     tokio::task::spawn_local(generator.reactor.clone().run());
     let run_stages = async {
         let terminals = generator.start_terminals();
-        generator.measure_cpu_time().await;
+        tokio::join!(generator.wait_for_session_starts(), generator.measure_cpu_time());
         generator.tasks.close();
         generator.tasks.wait().await;
+        generator.finish_phase(Phase::Load);
         read_back::read_back_writes(&generator, &terminals).await;
+        generator.finish_phase(Phase::ReadBack);
         settled_reads::read_deliveries(&generator, &terminals, is_settled.await == Ok(true)).await;
+        generator.finish_phase(Phase::SettledReads);
         terminals.iter().for_each(|terminal| terminal.disconnect());
+        report(&generator.progress.borrow());
     };
     let report_progress = async {
         while generator.outputs.borrow().is_ok() {
-            report(generator.progress.get());
+            report(&generator.progress.borrow());
             tokio::time::sleep(PROGRESS_INTERVAL).await;
         }
     };
@@ -144,9 +144,10 @@ impl Generator {
             plan,
             reactor: Rc::default(),
             tasks: TaskTracker::new(),
+            session_starts: TaskTracker::new(),
             device_count: Cell::default(),
             last_account: Cell::default(),
-            progress: Cell::default(),
+            progress: RefCell::default(),
             write_log: RefCell::default(),
             readers: RefCell::default(),
             final_read_answered_at: Cell::default(),
@@ -171,6 +172,18 @@ impl Generator {
             .filter(|(id, _)| assign_terminal(*id) == Some(self.index.into()))
             .map(|(id, (cell, workload))| Terminal::start(self, id, cell, workload))
             .collect()
+    }
+
+    async fn wait_for_session_starts(&self) {
+        let warmup = self.plan.scenario.warmup_s.to_duration();
+        clock::sleep_until(self.plan.load_start + warmup.mul_f64(SESSION_START_SHARE)).await;
+        self.session_starts.close();
+        self.session_starts.wait().await;
+        self.finish_phase(Phase::SessionStart);
+    }
+
+    fn finish_phase(&self, phase: Phase) {
+        self.progress.borrow_mut().finished_phase = Some(phase);
     }
 
     async fn measure_cpu_time(&self) {
@@ -202,6 +215,7 @@ impl Generator {
                 self.index
             ));
         }
+        self.progress.borrow_mut().add_sample(sample);
         let is_warmup_error =
             sample.error.is_some() && sample.scheduled_at < self.measurement.start;
         if is_warmup_error || self.measurement.contains(&sample.scheduled_at) {

@@ -4,8 +4,8 @@
 //! progress a second. A second line says whether all deliveries have ended after the load.
 //! A generator exits when its input closes, so none outlives its coordinator.
 
-use std::cell::Cell;
-use std::io::{self, Write};
+use std::cell::{Cell, RefCell};
+use std::io::{self, IsTerminal, Write};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +19,7 @@ use zimra_admin::AdminClient;
 
 use super::settled_reads::wait_until_settled;
 use super::timer_wheel::Tick;
-use super::{PROGRESS_INTERVAL, Progress, run_generator};
+use super::{PROGRESS_INTERVAL, Phase, Progress, run_generator};
 use crate::plan::RunPlan;
 use crate::{clock, progress};
 
@@ -29,21 +29,33 @@ const INTERVALS_PER_LINE: u64 = 10;
 /// Runs this part's generators as child processes, and shows their progress.
 pub(crate) async fn run_generators(plan: &RunPlan, admin: &AdminClient) -> Result<()> {
     let is_settled = wait_until_settled(admin, plan.get_measurement().end).shared();
-    let totals = vec![Cell::default(); plan.list_generators().count()];
+    let totals = vec![RefCell::default(); plan.list_generators().count()];
+    let printed_phase = Cell::new(None);
     let children = plan
         .list_generators()
         .zip(&totals)
         .map(|(index, total)| run_child(plan, index, total, is_settled.clone()));
     tokio::select! {
-        result = futures::future::try_join_all(children) => result.map(drop),
-        never = show_progress(plan, &totals) => never,
+        result = futures::future::try_join_all(children) => result?,
+        never = show_progress(plan, &totals, &printed_phase) => never,
+    };
+    print_finished_phases(&Progress::sum_generators(&totals), &printed_phase);
+    Ok(())
+}
+
+/// A terminal shows only the progress bars.
+fn print_finished_phases(total: &Progress, printed_phase: &Cell<Option<Phase>>) {
+    if !io::stderr().is_terminal() {
+        for name in total.list_finished_phases(printed_phase.replace(total.finished_phase)) {
+            eprintln!("  finished: {name}");
+        }
     }
 }
 
 async fn run_child(
     plan: &RunPlan,
     index: u16,
-    total: &Cell<Progress>,
+    total: &RefCell<Progress>,
     is_settled: impl Future<Output = bool>,
 ) -> Result<()> {
     let mut child = Command::new(std::env::current_exe()?)
@@ -58,7 +70,7 @@ async fn run_child(
     let mut lines = BufReader::new(child.stdout.take().expect("stdout is piped")).lines();
     let read_progress = async {
         while let Some(line) = lines.next_line().await? {
-            total.set(serde_json::from_str(&line)?);
+            total.replace(serde_json::from_str(&line)?);
         }
         anyhow::Ok(())
     };
@@ -76,20 +88,28 @@ async fn run_child(
     Ok(())
 }
 
-async fn show_progress(plan: &RunPlan, totals: &[Cell<Progress>]) -> ! {
+async fn show_progress(
+    plan: &RunPlan,
+    totals: &[RefCell<Progress>],
+    printed_phase: &Cell<Option<Phase>>,
+) -> ! {
     let measurement = plan.get_measurement();
     let stages = [("warming up", plan.load_start..measurement.start), ("measuring", measurement)];
     let mut ticks = tokio::time::interval(PROGRESS_INTERVAL);
-    let (mut tick_count, mut previous_count) = (0, 0);
+    let (mut tick_count, mut previous) = (0, Progress::default());
     let mut show_next_totals = async |bar: &ProgressBar| {
         ticks.tick().await;
         tick_count += 1;
-        let count: u64 = totals.iter().map(|total| total.get().operation_count).sum();
-        let error_count: u64 = totals.iter().map(|total| total.get().error_count).sum();
-        let rate = count - std::mem::replace(&mut previous_count, count);
-        bar.set_message(format!("{rate} requests/s, {error_count} errors"));
-        if bar.is_hidden() && tick_count % INTERVALS_PER_LINE == 0 {
-            eprintln!("  {}", bar.message());
+        let total = Progress::sum_generators(totals);
+        print_finished_phases(&total, printed_phase);
+        let interval_count = if bar.is_hidden() { INTERVALS_PER_LINE } else { 1 };
+        if tick_count % interval_count == 0 {
+            let interval_s = interval_count * PROGRESS_INTERVAL.as_secs();
+            bar.set_message(total.format_increase(&previous, interval_s));
+            previous = total;
+            if bar.is_hidden() {
+                eprintln!("  {}", bar.message());
+            }
         }
     };
     for (name, interval) in stages {
@@ -129,7 +149,7 @@ pub(crate) fn serve_coordinator() -> Result<()> {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1);
     });
-    let report_progress = |progress| {
+    let report_progress = |progress: &Progress| {
         let _ = writeln!(io::stdout(), "{}", serde_json::json!(progress));
     };
     build_runtime()?.block_on(run_generator(plan, index, is_settled, report_progress))

@@ -51,6 +51,8 @@ pub(super) struct Session {
     event_cursor: Cell<Option<Cursor>>,
     /// The time at which the event stream first opened after the last outage.
     subscribed_since: Cell<Option<Timestamp>>,
+    /// Held by an initial session until its event stream first opens.
+    start_token: Cell<Option<TaskTrackerToken>>,
     /// The final reads wait for each arrival and request, which keep their session.
     _tracker_token: TaskTrackerToken,
 }
@@ -129,6 +131,7 @@ impl Session {
         device.record_import(following.clone(), conversations.iter().map(|it| it.key).collect());
         terminal.generator.readers.borrow_mut().add_reader(&device, None);
         let join = |it: &Conversation| Membership { key: it.key, is_local: it.is_local(account) };
+        let starts = &terminal.generator.session_starts;
         Rc::new(Self {
             device,
             rates,
@@ -142,6 +145,7 @@ impl Session {
             pending_positions: RefCell::default(),
             event_cursor: Cell::default(),
             subscribed_since: Cell::default(),
+            start_token: Cell::new((!starts.is_closed()).then(|| starts.token())),
             _tracker_token: terminal.generator.tasks.token(),
         })
     }
@@ -212,6 +216,7 @@ impl Session {
             self.device.record_instant(Call::ResumeStream, Reply::Done);
         }
         self.subscribed_since.set(self.subscribed_since.get().or(Some(clock::get_time())));
+        self.start_token.take();
         while let Some(event) = events.next().await.transpose()? {
             self.event_cursor.set(Some(event.cursor));
             let reply = terminal.generator.translator.translate_event(&event.body);

@@ -17,6 +17,8 @@ use crate::{clock, population, random};
 
 /// The sessions of a terminal that start together. Thousands at once would overflow its client.
 const SESSIONS_PER_START: u32 = 32;
+/// The share of the warm-up throughout which terminals connect and their sessions start.
+pub(super) const SESSION_START_SHARE: f64 = 0.5;
 
 pub(super) struct Terminal {
     pub(super) generator: Rc<Generator>,
@@ -93,11 +95,11 @@ impl Terminal {
 
     async fn run_workload(self: Rc<Self>) {
         let Generator { plan, tasks, .. } = &*self.generator;
-        // Terminals connect throughout the first half of the warm-up.
         let (warmup, mut random) = (plan.scenario.warmup_s.to_duration(), self.create_rng("start"));
         let start_count =
             self.workload.count_ordinary_sessions().div_ceil(SESSIONS_PER_START).max(1);
-        let sample_start = |_| plan.load_start + warmup.mul_f64(random.random_range(0.0..0.5));
+        let sample_start =
+            |_| plan.load_start + warmup.mul_f64(random.random_range(0.0..SESSION_START_SHARE));
         let mut starts: Vec<_> = (0..start_count).map(sample_start).collect();
         starts.sort_unstable();
         let start = starts[0];

@@ -1,7 +1,7 @@
-//! The satellites' own distributions: the lateness of threads, and the confirmation of reads.
+//! The satellites' own distributions: the lateness of threads, the stages of writes, and the confirmation of reads.
 
 use zimra_protocol::Histogram;
-use zimra_protocol::admin::HistogramKey;
+use zimra_protocol::admin::{HistogramKey, WriteStage};
 
 use super::metrics::{Distribution, Metrics};
 use crate::monitor::SatelliteLogs;
@@ -20,6 +20,15 @@ pub(super) fn write_metrics(satellites: &SatelliteLogs, metrics: &mut Metrics) {
         };
         let prefix = format!("thread_lateness.{}", kind.replace('-', "_"));
         write_distributions(&prefix, satellites, is_of_kind, metrics);
+    }
+    for stage in WriteStage::ALL {
+        let is_stage = |key: &HistogramKey| *key == HistogramKey::WriteStage(stage);
+        write_distributions(
+            &format!("write_stage.{}", stage.as_str()),
+            satellites,
+            is_stage,
+            metrics,
+        );
     }
     let is_round_trip = |key: &HistogramKey| *key == HistogramKey::ConfirmationRoundTrip;
     write_distributions("confirmation_round_trip", satellites, is_round_trip, metrics);

@@ -13,7 +13,7 @@ const COLUMNS: [&str; 5] = ["count", "p50_ms", "p99_ms", "p999_ms", "maximum_ms"
 /// The classes whose handoff and steady periods are listed separately.
 const SPLIT_CLASSES: [&str; 3] = ["local_send", "far_send", "feed_load"];
 /// Further distributions are listed if their names start with one of these.
-const DISTRIBUTION_PREFIXES: [&str; 11] = [
+const DISTRIBUTION_PREFIXES: [&str; 12] = [
     "worst_city",
     "handoffs",
     "feed_lag",
@@ -25,6 +25,7 @@ const DISTRIBUTION_PREFIXES: [&str; 11] = [
     "generator_lag",
     "thread_lateness",
     "confirmation_round_trip",
+    "write_stage",
 ];
 
 /// Formats the verdict of the history checker.

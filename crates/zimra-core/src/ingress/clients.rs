@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
+use zimra_protocol::admin::WriteStage;
 use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_replication::ReadTicket;
@@ -115,6 +116,7 @@ impl Clients {
                     id,
                     request,
                     terminal: *terminal,
+                    arrived_at,
                     deadline,
                     transit_time,
                 };
@@ -331,16 +333,26 @@ impl RequestContext {
     }
 
     async fn answer_request(self: Rc<Self>, request: ClientRequest, permit: Permit) {
-        let ClientRequest { window, id, request, terminal, deadline, transit_time, .. } = request;
+        let ClientRequest {
+            window, id, request, terminal, arrived_at, deadline, transit_time, ..
+        } = request;
         let is_write = request.operation.is_write();
         let handler = async |request| {
             let execution = pin!(self.execute_request(request, terminal, deadline));
             let result = if is_write {
                 let timeout = pin!(self.wait_until_answer_is_due(deadline + transit_time));
-                match select(execution, timeout).await {
+                let (stages, admitted_at) =
+                    (&self.worker.counters.write_stages, self.worker.get_time().monotonic);
+                stages.add_sample(WriteStage::Admission, admitted_at - arrived_at);
+                let result = match select(execution, timeout).await {
                     Either::Left((result, _)) => result,
                     Either::Right(_) => Err(ErrorCode::OutcomeUnknown.into()),
-                }
+                };
+                stages.add_sample(
+                    WriteStage::Execution,
+                    self.worker.get_time().monotonic - admitted_at,
+                );
+                result
             } else {
                 execution.await
             };

@@ -20,11 +20,13 @@ pub(crate) struct ClientRequest {
     pub(crate) id: u64,
     pub(crate) request: Request,
     pub(crate) terminal: u64,
+    pub(crate) arrived_at: MonotonicTime,
     pub(crate) deadline: MonotonicTime,
     /// The time in queues to and from the client for which `deadline` allows.
     pub(crate) transit_time: Duration,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
 pub(crate) enum Waiter {
     Request(ClientRequest),
     /// Dropping the sender refuses the task.

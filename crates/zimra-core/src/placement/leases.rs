@@ -195,6 +195,7 @@ impl Leases {
         output: GroupOutput,
         stored_on: SmallVec<[SatelliteId; 3]>,
     ) {
+        let (now, counters) = (self.worker.get_time().monotonic, &self.worker.counters);
         match (group, output) {
             (GroupId::Cell { cell, .. }, GroupOutput::Cell(applied)) => {
                 if self.groups.get_served_group(cell).is_some() {
@@ -203,26 +204,35 @@ impl Leases {
                     // A proposal that was in flight during the transfer.
                     self.service.handle_follower_effects(cell, applied.effects);
                 }
-                self.groups.proposals.borrow_mut().complete_proposal(proposal, |lease_number| {
-                    let holder = self.worker.address.satellite;
-                    ProposalResult::Cell(
-                        applied.outcome,
-                        Receipt { cell, lease_number, holder, stored_on },
-                    )
-                });
+                self.groups.proposals.borrow_mut().complete_proposal(
+                    now,
+                    proposal,
+                    counters,
+                    |lease_number| {
+                        let holder = self.worker.address.satellite;
+                        ProposalResult::Cell(
+                            applied.outcome,
+                            Receipt { cell, lease_number, holder, stored_on },
+                        )
+                    },
+                );
             }
             (_, GroupOutput::Directory(entry)) => {
-                self.groups
-                    .proposals
-                    .borrow_mut()
-                    .complete_proposal(proposal, |_| ProposalResult::Directory(entry));
+                self.groups.proposals.borrow_mut().complete_proposal(
+                    now,
+                    proposal,
+                    counters,
+                    |_| ProposalResult::Directory(entry),
+                );
             }
             _ => {
                 self.start_serving(group);
-                self.groups
-                    .proposals
-                    .borrow_mut()
-                    .complete_proposal(proposal, |_| ProposalResult::Activated);
+                self.groups.proposals.borrow_mut().complete_proposal(
+                    now,
+                    proposal,
+                    counters,
+                    |_| ProposalResult::Activated,
+                );
             }
         }
     }

@@ -62,6 +62,7 @@ fn console_reports_a_send_and_a_failed_satellite() {
 
     for series in [
         "thread_lateness_seconds_bucket{le=\"+Inf\",satellite=\"0\",host=\"127.0.0.1\",thread=\"wal\"}",
+        "write_stage_seconds_count{",
         "confirmation_round_trip_seconds_count{",
         "cell_state_memory_bytes{",
     ] {
