@@ -22,10 +22,10 @@ use super::passwords::{create_check, hash_password, normalize_new_password, veri
 use super::sign_up_limit::admit_sign_up;
 use super::unfinished_sign_ups::{claim_account, claim_if_unfinished};
 use super::{GetPasswordHash, take_account_token};
-use crate::Service;
 use crate::service::require_output;
 use crate::validation::{create_field_error, normalize_handle};
 use crate::writes::{Caller, WriteId, WriteOperation};
+use crate::{CallOptions, Service};
 
 /// Asks an account's home cell to open a session, once for each `key`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,7 +87,10 @@ pub(super) async fn sign_up(
     let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
     let now = service.host.get_time().wall;
     let command = CreateAccount { handle: handle.clone(), password: hash, now };
-    let account = AccountKey { cell, index: service.call_cell(cell, command).await? };
+    // A handoff restarts the handler, which waits for the directory twice. The request has the time.
+    let options = CallOptions::default();
+    let options = CallOptions { timeout: 2 * options.timeout, ..options };
+    let account = AccountKey { cell, index: service.call_cell_with(cell, command, options).await? };
     let owner = service.host.claim_handle(&handle, account).await?;
     if owner != account {
         // The handle was free during this request, so no earlier one that it retries has claimed it.

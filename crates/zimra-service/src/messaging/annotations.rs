@@ -1,5 +1,6 @@
 //! Editing messages and reacting to them.
 
+use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::api::Response;
@@ -110,20 +111,27 @@ pub(super) async fn store_annotation(
     let content = decode_annotation(&record).ok_or(ErrorCode::Internal)?;
     let target_sequence = content.get_target().ok_or(ErrorCode::Internal)?;
     let includes_edits = matches!(content, Content::Edit { .. });
-    let (target, edits) =
-        read_message(service, conversation, target_sequence, includes_edits).await?;
-    let target = target.filter(is_live_message).map(|it| (it.sender, it.created_at));
     let recipients =
         list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, sender);
-    let is_blocked = !recipients.is_empty()
-        && service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await?;
-    check_annotation_capacity(service, conversation)?;
+    let check_blocks = async {
+        Ok(!recipients.is_empty()
+            && service.call_cell(sender.cell, AreAllBlocked { sender, recipients }).await?)
+    };
     let stream = conversation.into();
+    // Each of the three may take a round trip to a distant satellite.
+    let ((target, edits), is_blocked, searches) = try_join3(
+        read_message(service, conversation, target_sequence, includes_edits),
+        check_blocks,
+        service.search_earlier_copies(stream, &record),
+    )
+    .await?;
+    let target = target.filter(is_live_message).map(|it| (it.sender, it.created_at));
+    check_annotation_capacity(service, conversation)?;
     let StoredRecord { sequence, record, receipt } = if is_blocked {
-        service.append_record(stream, record, None, RefuseMessage).await?
+        service.append_record(stream, record, Some(&searches), RefuseMessage).await?
     } else {
         let build_command = |append| AppendAnnotation { append, target, edits: edits.clone() };
-        service.append_record(stream, record, None, build_command).await?
+        service.append_record(stream, record, Some(&searches), build_command).await?
     };
     let mut report =
         ReportedView::from_state(&*service.host.read_cell(cell)?, conversation, sender)

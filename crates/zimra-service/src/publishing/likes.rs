@@ -1,5 +1,6 @@
 //! Likes. The liker's cell commits one alone, and calls the author's only if the post is not cached.
 
+use futures::future::try_join;
 use zimra_protocol::api::{LikeChange, Page, PageQuery, Response};
 use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostId, PostKey, Timestamp};
 use zimra_social::engagement::{
@@ -34,21 +35,27 @@ impl<'a> WriteOperation<'a> for LikeUpdate {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let (Caller { service, account, .. }, Self { post, is_liked }) = (caller, self);
-        let result = read_recent_posts(service, account, &[post]).await?.pop();
-        let body = result.ok_or(ErrorCode::Internal)?.require_answer()?;
-        let post_time = body.and_then(|it| it.decode().ok()).map(|it| it.created_at);
+        let read_post_and_like = async {
+            let result = read_recent_posts(service, account, &[post]).await?.pop();
+            let body = result.ok_or(ErrorCode::Internal)?.require_answer()?;
+            let post_time = body.and_then(|it| it.decode().ok()).map(|it| it.created_at);
+            Ok((post_time, look_up_like(service, account, post, post_time).await?))
+        };
+        // Each of the three may take round trips to distant satellites.
+        let ((post_time, mut lookup), query) =
+            try_join(read_post_and_like, service.search_archived_result(&id)).await?;
         loop {
-            let (was_liked, checked_sequence) = match post_time {
-                Some(post_time) => look_up_like(service, account, post, post_time).await?,
-                None => (None, u64::MAX),
-            };
+            let (was_liked, checked_sequence) = lookup;
             let (index, now) = (account.index, service.host.get_time().wall);
             let command =
                 SetLiked { index, post, post_time, is_liked, was_liked, checked_sequence, now };
-            match service.propose_write(&id, command).await {
+            match service.propose_with_query(account.cell, query.clone(), command).await {
                 Err(error)
                     if error.code == ErrorCode::Unavailable
-                        && is_outdated(service, account, checked_sequence) => {}
+                        && is_outdated(service, account, checked_sequence) =>
+                {
+                    lookup = look_up_like(service, account, post, post_time).await?;
+                }
                 result => return result.map(|_| Response::Done),
             }
         }
@@ -66,8 +73,9 @@ async fn look_up_like(
     service: &Service,
     liker: AccountKey,
     post: PostKey,
-    post_time: Timestamp,
+    post_time: Option<Timestamp>,
 ) -> Result<(Option<bool>, u64), Error> {
+    let Some(post_time) = post_time else { return Ok((None, u64::MAX)) };
     let (stream, probe) =
         (StreamKey::Contributions(liker), build_like_record(liker, post, post_time));
     {

@@ -85,6 +85,20 @@ impl<'a> TestUser<'a> {
         self.cluster.execute_request(&self.build_request(operation)).map_err(|error| error.code)
     }
 
+    /// Returns the duration of a successful write with `text_key`, or else with a new time-ordered key.
+    pub(crate) fn measure_write(
+        &self,
+        text_key: Option<&str>,
+        operation: impl Into<Operation>,
+    ) -> Duration {
+        let mut request = self.build_request(operation);
+        request.idempotency_key =
+            text_key.map(|it| it.parse().unwrap()).or(request.idempotency_key);
+        let start = self.cluster.get_time().monotonic;
+        self.cluster.execute_request(&request).unwrap();
+        self.cluster.get_time().monotonic - start
+    }
+
     pub(crate) fn delete_account(&self, password: &str) -> Result<(), ErrorCode> {
         self.execute(AccountRequest::DeleteAccount { password: Password(password.into()) })
             .map(drop)

@@ -78,6 +78,20 @@ impl Service {
         }
     }
 
+    /// Returns the query of `id`, with the search that its proposal would otherwise ask for.
+    pub(crate) async fn search_archived_result(
+        &self,
+        id: &WriteId,
+    ) -> Result<Option<ResultQuery>, Error> {
+        let Some(mut query) = id.to_query(self) else { return Ok(None) };
+        let may_be_archived = (self.host.read_cell(id.get_owner().cell)?.streams)
+            .may_have_archived_key(query.get_stream(), &query.build_probe());
+        if may_be_archived {
+            Box::pin(self.search_result(&mut query)).await?;
+        }
+        Ok(Some(query))
+    }
+
     /// Returns `query` after [`Self::search_result`].
     pub(crate) async fn complete_query(
         &self,

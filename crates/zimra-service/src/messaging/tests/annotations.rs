@@ -336,3 +336,16 @@ fn blocks_suspensions_and_account_deletions_apply_to_annotations() {
     let history = Vec::from_iter(near.list_history(id).iter().map(describe_message));
     assert_eq!(history, ["near", "Deleted", "DeletedAnnotation", "DeletedAnnotation"]);
 }
+
+#[test]
+fn search_for_an_archived_key_shares_the_round_trip_of_an_archived_target() {
+    let cluster = create_archiving_cluster();
+    let (user, _, id) = create_far_pair(&cluster);
+    user.send_text(id, "hello").unwrap();
+    user.measure_write(Some("first"), build_reaction(id, 1, "👍"));
+    cluster.advance_time(ARCHIVE_TIME);
+    let [fresh_duration, text_duration] =
+        [None, Some("second")].map(|key| user.measure_write(key, build_edit(id, 1, "edited")));
+    let limit = fresh_duration + crate::testing::LINK_DELAY;
+    assert!(text_duration < limit, "{text_duration:?}, {fresh_duration:?}");
+}

@@ -230,14 +230,9 @@ fn search_for_a_refusal_does_not_delay_the_read_of_an_open_direct_conversation()
     user.archive_results();
     let measure_duration = |key| {
         let (member_ids, title) = (vec![peer.id], None);
-        let request =
-            user.build_request(ConversationRequest::CreateConversation { member_ids, title });
-        let start = cluster.get_time().monotonic;
-        cluster.execute_request(&Request { idempotency_key: Some(key), ..request }).unwrap();
-        cluster.get_time().monotonic - start
+        user.measure_write(key, ConversationRequest::CreateConversation { member_ids, title })
     };
-    let fresh_duration = measure_duration(crate::testing::user::generate_key());
-    let text_duration = measure_duration("text".parse().unwrap());
+    let [fresh_duration, text_duration] = [None, Some("text")].map(measure_duration);
     let round_trip = 2 * crate::testing::LINK_DELAY;
     assert!(text_duration < fresh_duration + round_trip, "{text_duration:?}, {fresh_duration:?}");
 }

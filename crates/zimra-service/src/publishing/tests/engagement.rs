@@ -384,3 +384,17 @@ fn likes_count_again_after_a_forced_recovery_of_their_cell() {
     wait_for_delivery(&cluster);
     assert_eq!(get_counts(alice, post_id), [1, 0, 0]);
 }
+
+#[test]
+fn search_for_an_archived_result_shares_the_round_trips_of_a_like() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_ids = create_posts(alice, 0..3);
+    let measure_like = |key, index: usize| {
+        bob.measure_write(key, PostRequest::SetLiked { post_id: post_ids[index], is_liked: true })
+    };
+    measure_like(Some("first"), 0);
+    bob.archive_results();
+    let durations = [measure_like(None, 1), measure_like(Some("second"), 2)];
+    assert!(durations[1] < durations[0] + crate::testing::LINK_DELAY, "{durations:?}");
+}
