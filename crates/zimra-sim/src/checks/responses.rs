@@ -134,6 +134,7 @@ impl Checks {
                 Err("an internal error code".into())
             }
             (operation, Some(Err(error))) if is_rate_limited(cluster, operation, error) => Ok(()),
+            (_, Some(Err(error))) if self.is_outcome_undecidable(cluster, attempt, error) => Ok(()),
             (_, Some(Err(error))) if error.code.is_retryable() => {
                 self.check_retry_signal(attempt.address.satellite, attempt.start)?;
                 self.check_cell_isolation(attempt)
@@ -152,6 +153,20 @@ impl Checks {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether a fault dropped a forwarded copy of a write whose token a recovery has revoked.
+    ///
+    /// The forwarder cannot tell that from a copy that was saved before the revocation, and whose answer
+    /// was dropped. So `unauthenticated`, which promises that the request saved nothing, could be false.
+    fn is_outcome_undecidable(&self, cluster: &Cluster, attempt: &Attempt, error: &Error) -> bool {
+        let Request { token: Some(token), idempotency_key: Some(key), .. } = &attempt.request
+        else {
+            return false;
+        };
+        error.code == ErrorCode::OutcomeUnknown
+            && self.recovered_tokens.contains(token)
+            && cluster.has_dropped(&codec::encode(key), attempt.start)
     }
 
     /// Checks that all attempts of a sign-in or password change have the same final result.

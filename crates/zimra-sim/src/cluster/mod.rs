@@ -17,7 +17,7 @@ mod slots;
 mod throttle;
 mod turn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -104,6 +104,8 @@ pub(crate) struct Cluster {
     pub(crate) traffic_hash: Xxh3Default,
     /// The frames that the network has duplicated, with the times at which they were sent.
     duplicated_frames: Vec<(Timestamp, Bytes)>,
+    /// The recent frames that a cut link or a stopped satellite has dropped, oldest first.
+    dropped_frames: VecDeque<(Timestamp, Bytes)>,
     hardware: Hardware,
     random: Random,
     queue: EventQueue,
@@ -136,6 +138,7 @@ impl Cluster {
             event_count: 0,
             traffic_hash: Xxh3Default::new(),
             duplicated_frames: Vec::new(),
+            dropped_frames: VecDeque::new(),
             hardware,
             random,
             queue: EventQueue::new(START_TIME),

@@ -13,6 +13,8 @@ use super::{Cluster, Condition};
 const LINK_BYTES_PER_SECOND: u64 = 125_000_000;
 /// A link drops the frames that it could not transmit within this time.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// It exceeds the duration of any request.
+const DROPPED_FRAME_RETENTION: Duration = Duration::from_secs(10);
 
 /// The behaviour of all links. The default delivers every frame once and in order.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,7 +44,7 @@ impl Cluster {
         let quality = self.network;
         if !self.is_connected(from, to.satellite) || self.random.draw_bool(quality.loss_probability)
         {
-            return;
+            return self.record_dropped_frame(frame);
         }
         let Some(sent_at) = self.reserve_link(from, to.satellite, frame.len()) else { return };
         let frame_count = self.count_real_frames(from, to.satellite);
@@ -64,8 +66,20 @@ impl Cluster {
 
     /// Returns whether a frame that contains `bytes` has been duplicated since `start`.
     pub(crate) fn has_duplicated(&self, bytes: &[u8], start: Timestamp) -> bool {
-        let mut frames = self.duplicated_frames.iter().rev().take_while(|(time, _)| *time >= start);
-        frames.any(|(_, frame)| frame.windows(bytes.len()).any(|window| window == bytes))
+        search_frames(self.duplicated_frames.iter(), bytes, start)
+    }
+
+    /// Returns whether a frame that contains `bytes` has been dropped since `start`.
+    pub(crate) fn has_dropped(&self, bytes: &[u8], start: Timestamp) -> bool {
+        search_frames(self.dropped_frames.iter(), bytes, start)
+    }
+
+    fn record_dropped_frame(&mut self, frame: Bytes) {
+        let now = self.queue.now;
+        while self.dropped_frames.pop_front_if(|it| it.0 + DROPPED_FRAME_RETENTION < now).is_some()
+        {
+        }
+        self.dropped_frames.push_back((now, frame));
     }
 
     pub(super) fn deliver_peer_frame(
@@ -77,8 +91,9 @@ impl Cluster {
     ) {
         if from != to.satellite
             && !(self.is_connected(from, to.satellite) && self.exchange_slots(from, to.satellite))
+            || self.ensure_worker(to).is_none()
         {
-            return;
+            return self.record_dropped_frame(frame);
         }
         if from == to.satellite || self.machines.is_none() {
             return self.push_input(to, Input::PeerFrame { from, frame });
@@ -127,4 +142,14 @@ impl Cluster {
             end
         })
     }
+}
+
+/// Returns whether one of `frames`, which are in order of time, is from `start` or later and contains `bytes`.
+fn search_frames<'a>(
+    frames: impl DoubleEndedIterator<Item = &'a (Timestamp, Bytes)>,
+    bytes: &[u8],
+    start: Timestamp,
+) -> bool {
+    let mut frames = frames.rev().take_while(|(time, _)| *time >= start);
+    frames.any(|(_, frame)| frame.windows(bytes.len()).any(|window| window == bytes))
 }

@@ -16,8 +16,6 @@ use crate::scenario::run_scenario;
 use crate::simulation::{Simulation, run_simulation};
 
 const SEED_COUNT: u64 = 10;
-/// A `RevokeSession` gets `outcome_unknown` in it. See journal/bugs/partition-between-two-hosts.md.
-const REVOCATION_SEED: u64 = 7;
 const PARTITION_START: Duration = Duration::from_secs(6);
 const PARTITION_DURATION: Duration = Duration::from_secs(25);
 /// The time after the start of the partition from which no request may get a retry signal.
@@ -66,11 +64,8 @@ fn cut_hosts(simulation: &Simulation, host_pairs: &[(usize, usize)]) {
     }
 }
 
-fn assert_partition_is_masked(
-    seeds: impl IntoIterator<Item = u64>,
-    host_pairs: &'static [(usize, usize)],
-) {
-    for seed in seeds {
+fn assert_partition_is_masked(host_pairs: &'static [(usize, usize)]) {
+    for seed in 0..SEED_COUNT {
         let report = simulate_partition(seed, PARTITION_START, host_pairs);
         assert!(report.violations.is_empty(), "{report}");
     }
@@ -78,19 +73,12 @@ fn assert_partition_is_masked(
 
 #[test]
 fn partition_between_two_of_three_hosts_breaks_no_promise() {
-    let seeds = (0..SEED_COUNT).filter(|&seed| seed != REVOCATION_SEED);
-    assert_partition_is_masked(seeds, &[(0, 1), (1, 0)]);
-}
-
-#[test]
-#[should_panic(expected = "a retry signal that no fault explains")]
-fn revocation_gets_its_result_during_a_partition() {
-    assert_partition_is_masked([REVOCATION_SEED], &[(0, 1), (1, 0)]);
+    assert_partition_is_masked(&[(0, 1), (1, 0)]);
 }
 
 #[test]
 fn one_dropped_direction_between_two_of_three_hosts_breaks_no_promise() {
-    assert_partition_is_masked(0..SEED_COUNT, &[(0, 1)]);
+    assert_partition_is_masked(&[(0, 1)]);
 }
 
 #[test]
