@@ -17,3 +17,7 @@ At 3b468a10, all 9,004 of the first 100,000 seeds that have the full constellati
 **What remains.** A handoff still repeats the far steps of a follow or a deletion, and the search of the archive. In an earlier build, two such requests succeeded only after 1.8 s.
 
 **Test.** `cargo test --release -p zimra-sim in_100_000_seeds -- --ignored` is expected to fail, though any change of the protocol changes each seed's run. [With a partition](partition-between-two-hosts.md), some seeds fail.
+
+**Likes, edits and reactions** then failed in three of the first 9,000 seeds (6665, 7779, 8077). They read their target, the earlier like or the blocks, and the result of their key one after the other, in up to five
+round trips, and a handoff restarted them. The search for the key and the check of the blocks now overlap with the other reads. `search_for_an_archived_result_shares_the_round_trips_of_a_like` and
+`search_for_an_archived_key_shares_the_round_trip_of_an_archived_target` test that. In seed 6123, a handoff restarted the creation of an account, whose call had 1.7 s of its request's 8 s. It now has 3.4 s.

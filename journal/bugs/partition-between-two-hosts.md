@@ -30,7 +30,20 @@ The fourth was a feed load that fetched its page four times, as the revisions of
 In about 5 of 1,000 seeds, a satellite also reports a slow link, which I did not trace. `one_dropped_direction_passes_for_no_slow_link_in_any_seed` shows that.
 `one_dropped_direction_fails_no_request_in_any_seed` is expected to fail.
 
-In one seed of the two-way partition, a write was repeated 260 ms after a recovery had revoked its token, and got `outcome_unknown` after 8 s.
-By reading, its first attempt was lost in the partition, and `unauthenticated` is not final, so the caller could not report that refusal. I did not trace the attempts.
-Since a change of the standby shifted the seeds, a `RevokeSession` of seed 7 gets `outcome_unknown` instead, which I did not trace at all.
-`revocation_gets_its_result_during_a_partition` runs that seed, and is expected to fail.
+## A write whose token is revoked meanwhile
+
+Seed 7 of the two-way partition gave a `RevokeSession` `outcome_unknown`, and seed 2784 did so without a partition, after one satellite had stopped. In both, the satellite's first
+forwarded attempt was dropped, a recovery revoked the token, and the next attempt got `unauthenticated`.
+
+That refusal promises that the request saved nothing. But the forwarder sees the same if the first attempt was saved before the revocation, and only its answer was dropped.
+So `outcome_unknown` is the only sound answer, and the check was wrong. The client's repeat gets 401 at once.
+
+| Option | Verdict |
+|---|---|
+| The holder remembers the calls that it has executed | Not built. That proves nothing about an earlier holder or process, unless a clock bounds the call's age, and no safety may depend on one. |
+| The holder fences the key, as after a suspension | Not built. It settles only a key that was never accepted. Both seeds repeat an accepted write, whose result a revoked token must not get. |
+| The forwarder tests the path before the first attempt | Not built. It adds a round trip to every forwarded write on an idle path, and misses a lost answer. |
+| The check excuses this case | Chosen, and reviewed by someone else. |
+
+`is_outcome_undecidable` requires all of: the code is `outcome_unknown`, the account has requested a recovery with that token, and the simulator has dropped a frame with the write's key during the request.
+`partition_between_two_of_three_hosts_breaks_no_promise` runs all ten seeds again.
