@@ -164,7 +164,9 @@ impl Outputs for SatelliteOutputs<'_> {
     }
 
     fn send_to_client(&mut self, _: ConnectionId, frame: ServerFrame) {
-        self.cluster.replies.push_back(frame);
+        if !matches!(frame, ServerFrame::Timing { .. }) {
+            self.cluster.replies.push_back(frame);
+        }
     }
 
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>) {

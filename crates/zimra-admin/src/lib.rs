@@ -22,6 +22,7 @@ mod retirement;
 mod satellite_data;
 mod slots;
 mod status;
+mod top;
 mod upgrade;
 
 pub use backup::{Backup, BackupOptions, BackupProgress, BackupSummary};
@@ -35,4 +36,5 @@ pub use status::{
     ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
     SatelliteFault, SatelliteStatus, Standby, serialize_cell,
 };
+pub use top::{AccountRates, CellRates, LoadReport, SatelliteRates};
 pub use upgrade::UpgradeStatus;

@@ -32,7 +32,7 @@ pub use cluster::{Cluster, OpenError};
 pub use event_stream::EventStream;
 pub use response::{Acknowledged, FromResponse, MessagePage};
 pub use session::Session;
-pub use status::{ChangeCause, RetryTrace, SatelliteChange, Statistics};
+pub use status::{AttemptTrace, ChangeCause, RetryTrace, SatelliteChange, Statistics};
 pub use zimra_orbit::Location;
 pub use zimra_protocol::moderation::{ReportReason, Target as ReportTarget};
 pub use zimra_protocol::{

@@ -32,6 +32,19 @@ pub struct RetryTrace {
     pub signal_count: u32,
     /// The code of the first retry signal, and how long after the request's start it arrived.
     pub first_signal: Option<(ErrorCode, Duration)>,
+    /// The attempt that brought the result, or else the last one that was sent.
+    pub attempt: Option<AttemptTrace>,
+}
+
+/// One attempt of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AttemptTrace {
+    /// The satellite that it was sent to.
+    pub satellite: SatelliteId,
+    /// The time from the request's start until it was sent.
+    pub delay_ms: u32,
+    /// The satellite's account of its time, if that was long.
+    pub timing: Option<zimra_protocol::api::RequestTiming>,
 }
 
 /// A change of the satellite that receives a client's new requests.

@@ -691,6 +691,15 @@ async fn execute_admin_request(
         CoreRequest::Moderate(request) => {
             return service.moderate(request).await.map(AdminResponse::Moderation);
         }
+        CoreRequest::CountRequests { duration_ms } => {
+            let duration = Duration::from_millis(duration_ms.into());
+            let counts = worker.request_counters.measure_load(
+                duration,
+                &worker.timers,
+                service.get_cipher(),
+            );
+            return Ok(AdminResponse::RequestCounts(counts.await));
+        }
         CoreRequest::ForceRecovery { group, previous_lease_number } => {
             let mut first_lease_number = creation.claim_before_recovery(group).await?;
             if let GroupId::Cell { .. } = group

@@ -18,6 +18,7 @@ use zimra_service::Permit;
 
 use crate::executor::Spawner;
 pub(crate) use crate::executor::TaskHandle;
+use crate::ingress::request_counts::RequestCounters;
 use crate::ingress::slowdown::Slowdown;
 use crate::io::ConnectionId;
 use crate::jobs::Jobs;
@@ -35,6 +36,7 @@ pub(crate) struct Worker {
     pub(crate) slots: RefCell<Arc<SlotTable>>,
     pub(crate) timers: Timers,
     pub(crate) counters: Counters,
+    pub(crate) request_counters: RequestCounters,
     pub(crate) slowdown: Cell<Slowdown>,
     pub(crate) random: RefCell<ChaCha12Rng>,
     pub(crate) jobs: RefCell<Jobs>,
@@ -71,6 +73,7 @@ impl Worker {
             slots: RefCell::default(),
             timers: Timers::default(),
             counters: Counters::default(),
+            request_counters: RequestCounters::default(),
             slowdown: Cell::default(),
             random: random.into(),
             jobs: RefCell::default(),

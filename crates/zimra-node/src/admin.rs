@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use zimra_core::Input;
 use zimra_protocol::admin::{
     AdminFrame, AdminReplyFrame, AdminRequest, AdminResponse, CoreRequest, HistogramKey,
-    NodeStatus, ReplicaFilter, ReplicaStatus, StandbyStatus,
+    NodeStatus, ReplicaFilter, ReplicaStatus, RequestCounts, StandbyStatus,
 };
 use zimra_protocol::{Error, ErrorCode, Histogram, SatelliteId, SlotTable, Timestamp};
 use zimra_transport::{AcceptedSocket, ConnectionId, Endpoint, Event, Service};
@@ -156,6 +156,7 @@ impl Admin {
     fn forward_request(&mut self, requester: Requester, request: CoreRequest) {
         let layout = self.satellite.cluster.get_worker_layout();
         let index = match &request {
+            CoreRequest::CountRequests { .. } => return self.count_requests(requester, request),
             CoreRequest::Import { cell, .. }
             | CoreRequest::Archive { cell }
             | CoreRequest::RecoverArchive { cell }
@@ -169,6 +170,24 @@ impl Admin {
         self.satellite
             .start_worker(index)
             .send_message(worker::Message::Input(Input::Admin { id, request }));
+    }
+
+    fn count_requests(&mut self, requester: Requester, request: CoreRequest) {
+        let workers = self.satellite.list_running_workers();
+        if workers.is_empty() {
+            return self
+                .send_reply(requester, Ok(AdminResponse::RequestCounts(RequestCounts::default())));
+        }
+        // Until the last reply, `cpu_time` is that at the start.
+        let counts = RequestCounts {
+            cpu_time: process::measure_cpu_time().unwrap_or_default(),
+            ..Default::default()
+        };
+        let id = self.add_pending(requester, workers.len(), AdminResponse::RequestCounts(counts));
+        for index in workers {
+            let input = Input::Admin { id, request: request.clone() };
+            self.satellite.start_worker(index).send_message(worker::Message::Input(input));
+        }
     }
 
     fn collect_status(&mut self, requester: Requester, filter: ReplicaFilter) {
@@ -207,7 +226,17 @@ impl Admin {
         match message {
             Message::Socket(socket) => self.endpoint.adopt_socket(socket),
             Message::CoreReply { id, result } => {
-                self.merge_reply(id, |merged| *merged = result);
+                self.merge_reply(id, |merged| match (merged, result) {
+                    (
+                        Ok(AdminResponse::RequestCounts(total)),
+                        Ok(AdminResponse::RequestCounts(counts)),
+                    ) => {
+                        total.request_count += counts.request_count;
+                        total.cells.extend(counts.cells);
+                        total.accounts.extend(counts.accounts);
+                    }
+                    (merged, result) => *merged = result,
+                });
             }
             Message::WorkerStatus {
                 id,
@@ -237,7 +266,11 @@ impl Admin {
         merge(&mut request.result);
         request.missing_reply_count -= 1;
         if request.missing_reply_count == 0 {
-            let PendingRequest { requester, result, .. } = entry.remove();
+            let PendingRequest { requester, mut result, .. } = entry.remove();
+            if let Ok(AdminResponse::RequestCounts(RequestCounts { cpu_time, .. })) = &mut result {
+                *cpu_time =
+                    process::measure_cpu_time().unwrap_or_default().saturating_sub(*cpu_time);
+            }
             self.send_reply(requester, result);
         }
     }

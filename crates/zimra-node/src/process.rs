@@ -17,7 +17,7 @@ use crate::memory;
 
 /// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
 pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {
-    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok();
+    let cpu_time = measure_cpu_time();
     let parts = memory::measure_parts();
     let metrics = [
         ("cpu_time_us_total", cpu_time.map(|time| time.as_micros() as u64)),
@@ -29,6 +29,10 @@ pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static s
     ];
     let metrics = metrics.into_iter().filter_map(|(name, value)| Some((name, value?)));
     metrics.chain(parts.into_iter().flatten())
+}
+
+pub(crate) fn measure_cpu_time() -> Option<Duration> {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()
 }
 
 /// Returns how often the process's threads have left a core, including those that have ended.

@@ -80,6 +80,50 @@ pub enum CoreRequest {
     /// Turns the satellite's standby copy of `group` into a replica, unless it has a newer one. It
     /// serves only after [`Self::ForceRecovery`].
     RestoreStandbyCopy { group: GroupId },
+    /// Returns the `RequestCounts` of all running workers during the next `duration_ms`.
+    CountRequests { duration_ms: u32 },
+}
+
+/// The requests that a satellite received during one measurement.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestCounts {
+    /// Those from terminals, refused ones included.
+    pub request_count: u64,
+    /// The CPU time of the process.
+    pub cpu_time: Duration,
+    /// Each cell with a request or call, once for each worker that received one.
+    pub cells: Vec<CellLoad>,
+    /// The busiest accounts of each worker.
+    pub accounts: Vec<AccountLoad>,
+}
+
+impl RequestCounts {
+    /// The limit of a measurement's duration.
+    pub const MAX_DURATION_MS: u32 = 10_000;
+    /// The number of accounts that a worker reports.
+    pub const MAX_ACCOUNT_COUNT: usize = 100;
+}
+
+/// The part of [`RequestCounts`] that concerns one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellLoad {
+    /// The cell.
+    pub cell: CellId,
+    /// The requests of its accounts.
+    pub request_count: u64,
+    /// The calls to it from other workers.
+    pub call_count: u64,
+}
+
+/// The part of [`RequestCounts`] that concerns one account.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccountLoad {
+    /// The account.
+    pub account_id: AccountId,
+    /// Its home cell.
+    pub cell: CellId,
+    /// The requests with a token that names it.
+    pub request_count: u64,
 }
 
 /// How an operator names an account.
@@ -149,6 +193,8 @@ pub enum AdminResponse {
     Moderation(ModerationResponse),
     /// The result of an [`AdminRequest::Backup`].
     Backup(BackupResponse),
+    /// The result of a [`CoreRequest::CountRequests`].
+    RequestCounts(RequestCounts),
 }
 
 /// The hash of one setting's value.

@@ -36,6 +36,11 @@ impl Service {
         accounts::find_home_cell(self, request)
     }
 
+    /// Returns the cipher of the cluster's ids.
+    pub fn get_cipher(&self) -> &zimra_protocol::IdCipher {
+        &self.shared.cipher
+    }
+
     /// Returns the home cell that `token` names, without authenticating it.
     pub fn find_token_cell(&self, token: &Token) -> Option<CellId> {
         Some(self.shared.cipher.decrypt_session(token.session_id)?.account.cell)

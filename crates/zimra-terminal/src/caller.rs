@@ -1,6 +1,6 @@
 //! [`Caller`]: the credential and idempotency key of an HTTP request, and the call to a satellite.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -10,6 +10,7 @@ use zimra_client::{Client, ErrorCode, FromResponse, IdempotencyKey, Session, Tok
 
 use crate::extract::get_header;
 use crate::problem::{Problem, Result, create_field_problem};
+use crate::slow_requests::record_call;
 
 pub(crate) const KEY_HEADER: &str = "Idempotency-Key";
 const AUTHORIZATION_HEADER: &str = "Authorization";
@@ -73,7 +74,10 @@ impl AnonymousCaller {
     ) -> Result<T> {
         let client = self.client.with_timeout(select_timeout(&operation));
         let request = Request { token, idempotency_key: self.idempotency_key, operation };
-        Ok(T::from_response(client.execute(request).await?)?)
+        let started_at = Instant::now();
+        let (result, trace) = client.execute_traced(request).await;
+        record_call(started_at.elapsed(), trace);
+        Ok(T::from_response(result?)?)
     }
 }
 

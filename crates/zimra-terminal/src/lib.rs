@@ -17,6 +17,7 @@ mod preference;
 mod problem;
 mod routes;
 mod server;
+mod slow_requests;
 mod stream_compression;
 mod web;
 

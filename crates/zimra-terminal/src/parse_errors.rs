@@ -6,9 +6,11 @@
 
 use axum::extract::Request;
 use axum::http::{StatusCode, Version};
+use axum::response::IntoResponse;
 use zimra_client::ErrorCode;
 
 use crate::problem::{CONTENT_TYPE, Problem};
+use crate::slow_requests::{REQUEST_ID_HEADER, generate_request_id};
 
 const EMPTY_BODY_HEADER: &str = "\r\ncontent-length: 0\r\n";
 const MAX_HEADER_LIST_BYTES: usize = 16 * 1024;
@@ -18,7 +20,7 @@ pub(crate) const MAX_DECODED_HEADER_BYTES: u32 = 256 * 1024;
 const FIELD_OVERHEAD_BYTES: usize = 32;
 
 /// Refuses an HTTP/2 `request` whose URL and headers exceed [`MAX_HEADER_LIST_BYTES`].
-pub(crate) async fn check_header_size(request: Request) -> Result<Request, Problem> {
+pub(crate) async fn check_header_size(request: Request) -> Result<Request, impl IntoResponse> {
     let fields = request.headers().iter();
     let sizes =
         fields.map(|(name, value)| name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES);
@@ -26,11 +28,9 @@ pub(crate) async fn check_header_size(request: Request) -> Result<Request, Probl
         && request.uri().to_string().len() + sizes.sum::<usize>() > MAX_HEADER_LIST_BYTES
     {
         let (status, code) = (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, ErrorCode::TooLarge);
-        return Err(Problem::new(
-            status,
-            code.as_str(),
-            "the URL and headers exceed 16 KiB".into(),
-        ));
+        let problem =
+            Problem::new(status, code.as_str(), "the URL and headers exceed 16 KiB".into());
+        return Err(([(REQUEST_ID_HEADER, generate_request_id())], problem));
     }
     Ok(request)
 }
@@ -53,6 +53,10 @@ pub(crate) fn add_problem_document(output: &[u8]) -> Option<Vec<u8>> {
         _ => return None,
     };
     let body = serde_json::to_string(&Problem::new(status, code.as_str(), detail.into())).ok()?;
-    let headers = format!("\r\ncontent-type: {CONTENT_TYPE}\r\ncontent-length: {}\r\n", body.len());
+    let headers = format!(
+        "\r\n{REQUEST_ID_HEADER}: {}\r\ncontent-type: {CONTENT_TYPE}\r\ncontent-length: {}\r\n",
+        generate_request_id(),
+        body.len()
+    );
     Some((head.replacen(EMPTY_BODY_HEADER, &headers, 1) + &body).into_bytes())
 }

@@ -25,6 +25,7 @@ use crate::certificate::{Certificate, TlsFiles};
 use crate::connections::{Connections, IDLE_TIMEOUT, compute_connection_limit};
 use crate::memory_allowances::MemoryAllowances;
 use crate::monitoring::{self, Monitor};
+use crate::slow_requests::{REQUEST_ID_HEADER, SlowRequestLog, trace_request};
 use crate::stream_compression::parse_coding;
 use crate::{problem, routes, web};
 
@@ -63,9 +64,13 @@ pub struct Terminal {
     address: SocketAddr,
     tls: Option<Arc<Certificate>>,
     router: Router,
+    slow_request_threshold: Duration,
 }
 
 impl Terminal {
+    /// The duration from which a request is logged, unless [`Self::with_slow_request_threshold`] sets another.
+    pub const DEFAULT_SLOW_REQUEST_MS: u64 = 1000;
+
     /// Listens on `address`, which must be a loopback address unless `tls` is given.
     pub fn bind(
         client: Client,
@@ -83,7 +88,8 @@ impl Terminal {
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|error| BindError::Listen(address, error))?;
         let router = routes::build_router(client.clone()).merge(web::build_router());
-        Ok(Self { client, listener, address, tls, router })
+        let slow_request_threshold = Duration::from_millis(Self::DEFAULT_SLOW_REQUEST_MS);
+        Ok(Self { client, listener, address, tls, router, slow_request_threshold })
     }
 
     /// Returns the base URL, with the actual port and without a trailing slash.
@@ -102,11 +108,16 @@ impl Terminal {
         self.map_router(|router| router.layer(axum::Extension(proxies)))
     }
 
+    /// Logs the requests whose reply starts `threshold` after their headers, or later.
+    pub fn with_slow_request_threshold(self, threshold: Duration) -> Self {
+        Self { slow_request_threshold: threshold, ..self }
+    }
+
     /// Accepts connections until the future is dropped.
     pub async fn serve(self) -> io::Result<()> {
         self.listener.set_nonblocking(true)?;
         let listener = tokio::net::TcpListener::from_std(self.listener)?;
-        let router = add_middleware(self.router, self.client);
+        let router = add_middleware(self.router, self.client, self.slow_request_threshold);
         let acceptor = self.tls.clone().map(Certificate::build_acceptor);
         let connections =
             Connections::new(router, acceptor, compute_connection_limit(), IDLE_TIMEOUT);
@@ -135,7 +146,12 @@ fn build_cors_layer() -> CorsLayer {
         }))
         .allow_methods(AllowMethods::mirror_request())
         .allow_headers(AllowHeaders::mirror_request())
-        .expose_headers([header::RETRY_AFTER, header::CONTENT_RANGE, routes::SINCE_CURSOR_HEADER])
+        .expose_headers([
+            header::RETRY_AFTER,
+            header::CONTENT_RANGE,
+            routes::SINCE_CURSOR_HEADER,
+            REQUEST_ID_HEADER,
+        ])
         .vary([header::ORIGIN])
         .max_age(PREFLIGHT_LIFETIME)
 }
@@ -178,7 +194,7 @@ fn is_no_file(_: StatusCode, _: Version, headers: &HeaderMap, _: &Extensions) ->
     !headers.contains_key(header::ACCEPT_RANGES)
 }
 
-fn add_middleware(router: Router, client: Client) -> Router {
+fn add_middleware(router: Router, client: Client, slow_request_threshold: Duration) -> Router {
     let monitor = Monitor::new(client.clone());
     let set_default_header =
         |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
@@ -187,6 +203,7 @@ fn add_middleware(router: Router, client: Client) -> Router {
         DefaultPredicate::new().and(SizeAbove::new(MIN_COMPRESSED_BYTES.into())).and(is_no_file);
     // Outermost first. Each call of `Router::layer` would box and clone the route once more.
     let layers = (
+        middleware::from_fn_with_state(SlowRequestLog::new(slow_request_threshold), trace_request),
         middleware::from_fn_with_state(monitor.clone(), monitoring::record_request),
         middleware::map_request(accept_identity_coding),
         // Brotli saves 3% of a feed page for several times the CPU time, so gzip has precedence.

@@ -16,6 +16,7 @@ mod recovery;
 mod retirement;
 mod status;
 mod terminal;
+mod top;
 mod up;
 mod upgrade;
 
@@ -41,6 +42,8 @@ enum Command {
     Terminal(terminal::Arguments),
     /// Report the health of the cluster, or the lease of one cell
     Status(status::Arguments),
+    /// List the busiest satellites, cells and accounts
+    Top(top::Arguments),
     /// Move all cells off a host, so that it is safe to stop
     Drain(maintenance::DrainArguments),
     /// Report or end a rolling upgrade
@@ -93,6 +96,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 return Ok(UNHEALTHY_EXIT_CODE.into());
             }
         }
+        Command::Top(arguments) => run_async(arguments.run())?,
         Command::Drain(arguments) => run_async(arguments.run())?,
         Command::Upgrade(command) => run_async(command.run())?,
         Command::Replace(arguments) => run_async(arguments.run())?,

@@ -39,30 +39,28 @@ impl Arguments {
         let cluster_status = admin.wait_for_status(timeout, |status| status.healthy);
         let Some(cell) = self.cell.find_cell(admin.get_cluster())? else {
             let status = cluster_status.await;
-            self.print_status(&status, describe_cluster)?;
+            print_report(&status, self.json, describe_cluster)?;
             return Ok(status.healthy);
         };
         let is_wait_satisfied = self.wait_healthy.is_none() || cluster_status.await.healthy;
         let mut status = admin.get_cell_status(cell).await;
         admin.add_standby(&mut status).await;
-        self.print_status(&status, describe_cell)?;
+        print_report(&status, self.json, describe_cell)?;
         Ok(is_wait_satisfied && status.state != CellState::Unavailable)
     }
+}
 
-    fn print_status<T: Serialize>(
-        &self,
-        status: &T,
-        describe: fn(&T) -> Vec<String>,
-    ) -> Result<()> {
-        let text = if self.json {
-            serde_json::to_string_pretty(status)?
-        } else {
-            describe(status).join("\n")
-        };
-        match writeln!(io::stdout(), "{text}") {
-            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
-        }
+/// Prints `report` as JSON, or as the lines of `describe`. A closed pipe is no error.
+pub(crate) fn print_report<T: Serialize>(
+    report: &T,
+    is_json: bool,
+    describe: impl FnOnce(&T) -> Vec<String>,
+) -> Result<()> {
+    let text =
+        if is_json { serde_json::to_string_pretty(report)? } else { describe(report).join("\n") };
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
     }
 }
 
@@ -189,7 +187,7 @@ fn format_row(label: &str, value: impl Display) -> String {
     format!("{label:<18}{value}")
 }
 
-fn format_ids(satellites: &[SatelliteId]) -> String {
+pub(crate) fn format_ids(satellites: &[SatelliteId]) -> String {
     let ids: Vec<_> = satellites.iter().map(SatelliteId::to_string).collect();
     if ids.is_empty() { "none".to_owned() } else { ids.join(" ") }
 }

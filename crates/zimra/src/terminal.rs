@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,6 +48,9 @@ pub(crate) struct HttpArguments {
     /// admin credential
     #[arg(long)]
     receipts: bool,
+    /// Log each request that takes this long or longer, with where its time went
+    #[arg(long, value_name = "MS", default_value_t = Terminal::DEFAULT_SLOW_REQUEST_MS)]
+    slow_request_ms: u64,
 }
 
 impl HttpArguments {
@@ -68,8 +72,9 @@ impl HttpArguments {
         let tls_paths = self.tls_certificate.clone().zip(self.tls_key.clone());
         let tls =
             tls_paths.map(|(certificate_path, key_path)| TlsFiles { certificate_path, key_path });
-        let terminal =
-            Terminal::bind(client, self.http, tls)?.with_trusted_proxies(&self.trusted_proxies);
+        let terminal = Terminal::bind(client, self.http, tls)?
+            .with_trusted_proxies(&self.trusted_proxies)
+            .with_slow_request_threshold(Duration::from_millis(self.slow_request_ms));
         Ok(match console {
             Some(console) => console.attach_terminal(terminal, location),
             None => terminal,

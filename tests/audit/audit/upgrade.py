@@ -31,7 +31,9 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     cluster.kill_satellites()
     history.upgrade_time_s = time.monotonic()
     old_directory = cluster.data_directory.with_name("old")
-    shutil.copytree(cluster.data_directory, old_directory, ignore=shutil.ignore_patterns("*.sock"))
+    # With `last-start.json`, a satellite of 0.5.0 or later refuses the copy as an unmarked restore.
+    ignored_files = shutil.ignore_patterns("*.sock", "last-start.json")
+    shutil.copytree(cluster.data_directory, old_directory, ignore=ignored_files)
     cluster.binary = new_binary
     cluster.start_satellites()
     old_port = cluster.terminal_ports[0]

@@ -137,6 +137,7 @@ impl Connection for Client {
                     self.connection.send(&ClientFrame::Acknowledge)?;
                     continue;
                 }
+                ServerFrame::Timing { .. } => continue,
                 frame => bail!("expected a response, but received {frame:?}"),
             };
             let index = pending.iter().position(|(pending_id, _)| *pending_id == id);

@@ -310,6 +310,9 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             ServerFrame::AcknowledgementRequest => {
                 context.try_send(satellite, &ClientFrame::Acknowledge);
             }
+            ServerFrame::Timing { id, timing } => {
+                self.requests.handle_timing(satellite, id, timing)
+            }
             ServerFrame::Pong | ServerFrame::Serving => {}
             ServerFrame::SlowLink => context.suspect_satellite(satellite),
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),

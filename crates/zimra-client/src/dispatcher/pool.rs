@@ -431,6 +431,7 @@ fn is_proof_of_service(frame: &ServerFrame) -> bool {
         | ServerFrame::LeaseHeld
         | ServerFrame::LeaseReleased
         | ServerFrame::SlowLink
+        | ServerFrame::Timing { .. }
         | ServerFrame::AcknowledgementRequest => false,
     }
 }

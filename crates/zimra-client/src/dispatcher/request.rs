@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Request, Response};
+use zimra_protocol::api::{ClientFrame, Request, RequestTiming, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, WorkClass, codec};
 
 use super::credit::{Credit, Waiter};
 use super::pool::{STALL_THRESHOLD, Work};
 use super::round_trip::{MAX_QUEUE_DELAY, MIN_RESPONSE_TIMEOUT};
 use super::{Context, NEVER, Network, RECONNECT_DELAY, ReplySender, backoff};
-use crate::{Client, RetryTrace};
+use crate::{AttemptTrace, Client, RetryTrace};
 
 /// A smaller write fits in one packet, so its hedge adds little to the queue of a link.
 const LARGE_WRITE_BYTES: usize = 1024;
@@ -354,6 +354,7 @@ impl<R: ReplySender> PendingRequest<R> {
             self.transmission_count += 1;
             self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
             self.attempts[index].started_at = context.now.monotonic;
+            self.trace_attempt(satellite, None);
             // A satellite that has just completed a slow handshake is alive.
             self.next_attempt_at =
                 self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay());
@@ -362,6 +363,14 @@ impl<R: ReplySender> PendingRequest<R> {
                 self.trace.retry_count += 1;
                 context.status.lock().statistics.retry_count += 1;
             }
+        }
+    }
+
+    /// Makes the attempt on `satellite`, if there is one, that of the trace.
+    pub(super) fn trace_attempt(&mut self, satellite: SatelliteId, timing: Option<RequestTiming>) {
+        if let Some(index) = self.find_attempt(satellite) {
+            let delay_ms = (self.attempts[index].started_at - self.started_at).as_millis() as u32;
+            self.trace.attempt = Some(AttemptTrace { satellite, delay_ms, timing });
         }
     }
 
@@ -433,11 +442,14 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Passes on the final answer of `satellite`, and blames the satellites that were tried first.
     pub(super) fn send_result<N: Network>(
-        self,
+        mut self,
         satellite: SatelliteId,
         result: Result<Response, Error>,
         context: &mut Context<N>,
     ) {
+        if self.trace.attempt.is_some_and(|it| it.satellite != satellite) {
+            self.trace_attempt(satellite, None);
+        }
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
             context.suspect_if_stalled(earlier.satellite, satellite, Work::Requests);
             if let Some(rate) = context.pool.get_slow_rate(earlier.satellite, context.now.monotonic)

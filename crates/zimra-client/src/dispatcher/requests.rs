@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::api::{Request, Response};
+use zimra_protocol::api::{Request, RequestTiming, Response};
 use zimra_protocol::{Error, MonotonicTime, SatelliteId};
 
 use super::credit::Decision;
@@ -105,6 +105,12 @@ impl<R: ReplySender> Requests<R> {
                 }
             }
             result => entry.remove().send_result(satellite, result, context),
+        }
+    }
+
+    pub(super) fn handle_timing(&mut self, satellite: SatelliteId, id: u64, timing: RequestTiming) {
+        if let Some(request) = self.pending.get_mut(&id) {
+            request.trace_attempt(satellite, Some(timing));
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use zimra_protocol::admin::WriteStage;
-use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
+use zimra_protocol::api::{ClientFrame, Request, RequestTiming, Response, ServerFrame};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_replication::ReadTicket;
 use zimra_service::{
@@ -189,7 +189,12 @@ impl Clients {
             .into_iter()
             .for_each(|(request, permit)| context.start_request(request, permit));
         context.drain_prefetched(&mut confirmed, true, |request, permit| {
-            let ClientRequest { connection, id, ref window, .. } = request;
+            let ClientRequest { connection, id, ref window, arrived_at, .. } = request;
+            if let Some(frame) =
+                context.build_timing(id, arrived_at, context.worker.get_time().monotonic)
+            {
+                outputs.send_to_client(connection, frame);
+            }
             match window.try_answer_request(&context.service, id, &request.request) {
                 Some(Some(page)) => outputs.send_page(connection, id, page),
                 Some(None) => {}
@@ -202,6 +207,15 @@ impl Clients {
     fn admit_request(&mut self, ticket: Ticket, request: ClientRequest) {
         let context = &self.context;
         context.worker.counters.client_requests.increment();
+        context.worker.request_counters.count_request(|| {
+            Some(
+                context
+                    .service
+                    .get_cipher()
+                    .decrypt_session(request.request.token?.session_id)?
+                    .account,
+            )
+        });
         let mut admission = context.scheduler.admission.borrow_mut();
         if let Some(permit) = admission.try_start(ticket) {
             return self.admitted.push((request, permit));
@@ -332,17 +346,39 @@ impl RequestContext {
         self.worker.send_to_client(connection, ServerFrame::Response { id, result });
     }
 
+    /// Returns the frame that reports the time of request `id`, which ends now, if that was long.
+    fn build_timing(
+        &self,
+        id: u64,
+        arrived_at: MonotonicTime,
+        started_at: MonotonicTime,
+    ) -> Option<ServerFrame> {
+        let now = self.worker.get_time().monotonic;
+        (now - arrived_at >= RequestTiming::THRESHOLD).then(|| {
+            let [queue_ms, execution_ms] =
+                [started_at - arrived_at, now - started_at].map(|it| it.as_millis() as u32);
+            ServerFrame::Timing { id, timing: RequestTiming { queue_ms, execution_ms } }
+        })
+    }
+
     async fn answer_request(self: Rc<Self>, request: ClientRequest, permit: Permit) {
         let ClientRequest {
-            window, id, request, terminal, arrived_at, deadline, transit_time, ..
+            connection,
+            window,
+            id,
+            request,
+            terminal,
+            arrived_at,
+            deadline,
+            transit_time,
         } = request;
         let is_write = request.operation.is_write();
         let handler = async |request| {
             let execution = pin!(self.execute_request(request, terminal, deadline));
+            let admitted_at = self.worker.get_time().monotonic;
             let result = if is_write {
                 let timeout = pin!(self.wait_until_answer_is_due(deadline + transit_time));
-                let (stages, admitted_at) =
-                    (&self.worker.counters.write_stages, self.worker.get_time().monotonic);
+                let stages = &self.worker.counters.write_stages;
                 stages.add_sample(WriteStage::Admission, admitted_at - arrived_at);
                 let result = match select(execution, timeout).await {
                     Either::Left((result, _)) => result,
@@ -356,6 +392,9 @@ impl RequestContext {
             } else {
                 execution.await
             };
+            if let Some(frame) = self.build_timing(id, arrived_at, admitted_at) {
+                self.worker.send_to_client(connection, frame);
+            }
             result.map_err(|error| {
                 if error.code == ErrorCode::OutcomeUnknown {
                     self.worker.counters.request_timeouts.increment();

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod clients;
+pub(crate) mod request_counts;
 pub(crate) mod scheduler;
 pub(crate) mod slowdown;
 pub(crate) mod unconfirmed_reads;

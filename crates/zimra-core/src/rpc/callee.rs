@@ -72,6 +72,9 @@ impl Callee {
     }
 
     pub(crate) fn accept_holder_call(self: &Rc<Self>, caller: Caller, route: Route, body: Bytes) {
+        if let Target::Cell(cell) = route.target {
+            self.worker.request_counters.count_call(cell);
+        }
         // The caller probes only the path to the forwarder, which the answer does not take.
         if route.hop_limit < HOP_LIMIT && route.attempts.newest > 1 {
             RelayRoutes(&self.worker).probe_path(caller.address);

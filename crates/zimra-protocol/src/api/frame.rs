@@ -72,6 +72,22 @@ pub enum ServerFrame {
     /// The satellite's link to the others is too slow, or it is short of CPU time. It still answers,
     /// but the client should use another until a probe is answered.
     SlowLink,
+    /// Precedes the [`Self::Response`] to a request that has taken [`RequestTiming::THRESHOLD`] or longer.
+    Timing { id: u64, timing: RequestTiming },
+}
+
+/// Where a request spent its time on the satellite that received it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTiming {
+    /// Until its handler started. For a feed load, that includes the confirmation of the lease.
+    pub queue_ms: u32,
+    /// In its handler, with all commits and calls to other satellites.
+    pub execution_ms: u32,
+}
+
+impl RequestTiming {
+    /// Most requests to a distant cell are faster, so a healthy satellite reports few timings.
+    pub const THRESHOLD: std::time::Duration = std::time::Duration::from_millis(250);
 }
 
 /// An operation with its credential and idempotency key.

@@ -27,7 +27,7 @@ pub use conversation::{
 };
 pub use engagement::{LikeChange, Notification, NotificationKind, NotificationPage, PostCounts};
 pub use export::{ExportCursor, ExportPage, ExportedAccount, ExportedPost};
-pub use frame::{ClientFrame, Operation, Request, Response, ServerFrame};
+pub use frame::{ClientFrame, Operation, Request, RequestTiming, Response, ServerFrame};
 pub use media::{
     Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
 };

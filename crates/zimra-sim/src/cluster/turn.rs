@@ -38,7 +38,10 @@ impl Outputs for TurnOutputs {
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, frame: ServerFrame) {
-        self.client_frames.push((connection, frame));
+        // It only feeds a terminal's log, and shares the packet of its response.
+        if !matches!(frame, ServerFrame::Timing { .. }) {
+            self.client_frames.push((connection, frame));
+        }
     }
 
     fn reply_to_admin(&mut self, id: u64, result: Result<AdminResponse, Error>) {

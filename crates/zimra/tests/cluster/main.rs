@@ -7,6 +7,7 @@ mod backup;
 mod bad_input;
 mod compatibility;
 mod deleted_text;
+mod diagnosis;
 mod events;
 mod faults;
 mod handoffs;
