@@ -25,6 +25,10 @@ def probe_upgrade(cluster: Cluster, workload: Workload, new_binary: Path) -> Ite
     """Yields violations. Sessions and the cursors of event streams stay as they are."""
     history, old_binary = workload.anonymous.history, cluster.binary
     accounts = OldAccounts(cluster)
+    # A block hides more from 0.6.0 on, so only that of `accounts` stays.
+    for device in (user.devices[0] for user in workload.users):
+        for account in device.read_items("list_blocks"):
+            device.require_result("unblock", account_id=account["account_id"])
     time.sleep(FEED_LAG_LIMIT_S)
     old_reads = read_snapshot(workload)
     owner_id = cluster.get_status(format_target("Lagos"))["owner"]["id"]
@@ -107,8 +111,23 @@ def compare_account(device: Device, old_reads: list[Call]) -> Iterator[str]:
                 # Its `next_cursor` lacks the first page's position, so `since` repeats rows.
                 rows = [it for it in actual["since_cursor"] if it in expected["since_cursor"]]
                 actual = actual | {"since_cursor": rows}
-        if actual != expected:
-            yield f"{new} returned {actual}, expected {expected}"
+        if difference := find_difference(actual, expected):
+            yield f"{new} differs from the old release's answer at {difference}"
+
+
+def find_difference(actual: object, expected: object) -> str | None:
+    """Describes the first difference, other than the members that a later release has added."""
+    children: list[tuple[object, object, object]] = []
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        children += [(name, actual.get(name, "absent"), it) for name, it in expected.items()]
+    elif isinstance(actual, list) and isinstance(expected, list) and len(actual) == len(expected):
+        children += zip(range(len(actual)), actual, expected, strict=True)
+    elif actual != expected:
+        return f": got {actual!r}, expected {expected!r}"
+    for key, actual_child, expected_child in children:
+        if difference := find_difference(actual_child, expected_child):
+            return f"/{key}{difference}"
+    return None
 
 
 def resolve_cursors(device: Device, operation: str, page: Json, recounted_ids: set[str]) -> Json:
