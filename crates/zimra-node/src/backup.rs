@@ -9,7 +9,9 @@
 //! The expiry only frees space and deleted text: the operator uses the snapshots only if all of them
 //! existed at once.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -32,6 +34,7 @@ const WAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Backups {
     media: Arc<MediaFiles>,
+    restore_record_path: PathBuf,
     restored_number: Option<u64>,
     /// The highest backup number seen. It rises only once that backup's snapshot is current.
     backup_number: AtomicU64,
@@ -43,9 +46,11 @@ pub(crate) struct Backups {
 
 impl Backups {
     pub(crate) fn new(data_directory: &DataDirectory, media: Arc<MediaFiles>) -> Self {
-        let record = fs::read_to_string(data_directory.get_restore_record_path());
+        let restore_record_path = data_directory.get_restore_record_path();
+        let record = fs::read_to_string(&restore_record_path);
         Self {
             media,
+            restore_record_path,
             restored_number: record.ok().and_then(|text| text.trim().parse().ok()),
             backup_number: AtomicU64::new(0),
             frame_number: AtomicU64::new(0),
@@ -56,6 +61,20 @@ impl Backups {
     /// Returns the number for the frames that workers have sent up to now.
     pub(crate) fn get_frame_number(&self) -> Option<u64> {
         Some(self.frame_number.load(SeqCst)).filter(|number| *number > 0)
+    }
+
+    /// All satellites of this host share the file that it creates.
+    fn register_restore(&self, host: u32) -> Result<(), Error> {
+        let path = self.restore_record_path.with_extension(format!("host-{host}"));
+        let directory = path.parent().expect("the record is inside a data directory");
+        let result = File::create_new(&path).and_then(|_| File::open(directory)?.sync_all());
+        result.map_err(|error| {
+            let code = match error.kind() {
+                ErrorKind::AlreadyExists => ErrorCode::InvalidRequest,
+                _ => ErrorCode::Unavailable,
+            };
+            Error::new(code, format!("cannot create {}: {error}", path.display()))
+        })
     }
 
     fn lock_last_use(&self) -> MutexGuard<'_, Instant> {
@@ -104,6 +123,11 @@ impl Satellite {
                 return self.jobs.run_task(JobPool::Archive, read_chunk);
             }
             BackupRequest::Release { backup_number } => self.release_snapshot(backup_number),
+            BackupRequest::RegisterRestore { host } => {
+                if let Err(error) = self.backups.register_restore(host) {
+                    return reply(Err(error));
+                }
+            }
         }
         let _guard = self.backups.lock_last_use();
         let snapshot = self.directory.get_current_snapshot().get_snapshot();

@@ -31,6 +31,9 @@ pub enum BackupRequest {
     Read { id: SnapshotId, offset: u64 },
     /// Deletes the snapshot of `backup_number`, and takes none for it later.
     Release { backup_number: u64 },
+    /// Records that the host with index `host` is restored into this `restore_generation`, or fails with
+    /// `InvalidRequest` if that has happened before.
+    RegisterRestore { host: u32 },
 }
 
 /// What a satellite knows of backups.

@@ -2,21 +2,22 @@
 //!
 //! A restored cluster assigns lost indexes and numbers again, so each restore needs a new
 //! `restore_generation`, and all hosts need the same. The first host selects it. The others get it from
-//! that host's running satellites, so that no operator or script can supply an earlier one.
+//! that host's running satellites, each only once, so that no operator or script can reuse an earlier one.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use zimra_config::ClusterConfig;
-use zimra_protocol::SatelliteId;
+use zimra_protocol::admin::AdminRequest;
 use zimra_protocol::backup::BackupRequest;
+use zimra_protocol::{ErrorCode, SatelliteId};
 use zimra_transport::Role;
 
 use super::manifest::{Manifest, get_snapshot_path};
 use super::{BackupSummary, create_empty_directory};
 use crate::cluster::write_atomically;
-use crate::maintenance::select_restore_generation;
+use crate::maintenance::{REQUEST_TIMEOUT, select_restore_generation};
 use crate::{AdminClient, Cluster};
 
 /// A backup whose manifest is intact.
@@ -78,9 +79,9 @@ impl Backup {
             let content = content.with_context(|| format!("the backup lacks {role}.pem"))?;
             write_atomically(&role.get_path(&credentials_directory), content.as_bytes())?;
         }
-        let restore_generation = match host {
-            0 => select_restore_generation(&self.config)?,
-            _ => self.fetch_generation(cluster).await?,
+        let (restore_generation, registrar) = match host {
+            0 => (select_restore_generation(&self.config)?, None),
+            _ => self.fetch_generation(cluster).await.map(|(it, source)| (it, Some(source)))?,
         };
         let mut satellites = cluster.list_host_satellites(host);
         satellites.retain(|satellite| manifest.snapshots.contains_key(satellite));
@@ -95,16 +96,41 @@ impl Backup {
         write_atomically(&directory.get_restore_record_path(), number.as_bytes())?;
         let config = ClusterConfig { restore_generation, ..self.config.clone() };
         let restored = Cluster::new(directory.get_root(), config)?;
+        if let Some(registrar) = registrar {
+            self.register_restore(cluster, registrar, host).await?;
+        }
         // A copy of this directory is then refused, like any other that could repeat its generation.
         restored.check_restore(host).await?;
         restored.save_config().map(|()| restored)
     }
 
-    async fn fetch_generation(&self, cluster: &Cluster) -> Result<u64> {
+    /// Fails if `host` was restored into this generation before, and so may have issued its ids.
+    async fn register_restore(
+        &self,
+        cluster: &Cluster,
+        registrar: SatelliteId,
+        host: usize,
+    ) -> Result<()> {
+        let request = AdminRequest::Backup(BackupRequest::RegisterRestore { host: host as u32 });
+        let (first_name, name) = (&self.config.hosts[0], &self.config.hosts[host]);
+        match AdminClient::new(cluster)?.send_request(registrar, request, REQUEST_TIMEOUT).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest => bail!(
+                "host {name} was already restored into the cluster that runs on {first_name}: to \
+                 return to the backup, stop every host and restore {first_name} first; to replace \
+                 only this host's data, start it on an empty disk"
+            ),
+            result => Ok(result.map(drop)?),
+        }
+    }
+
+    /// Returns the first host's generation, and the satellite that has reported it.
+    async fn fetch_generation(&self, cluster: &Cluster) -> Result<(u64, SatelliteId)> {
         let (admin, name) = (AdminClient::new(cluster)?, &self.config.hosts[0]);
         let satellites = cluster.list_host_satellites(0);
         let results = admin.broadcast_backup_request(satellites, BackupRequest::GetStatus).await;
-        let Some(status) = results.into_iter().find_map(|(_, result)| result.ok()) else {
+        let Some((satellite, status)) =
+            results.into_iter().find_map(|(id, result)| Some((id, result.ok()?)))
+        else {
             bail!(
                 "host {name} does not answer: run `zimra restore` and then `zimra up` there first"
             );
@@ -114,6 +140,6 @@ impl Backup {
             "host {name} was not restored from this backup: stop it, and run `zimra restore` and \
              then `zimra up` there first"
         );
-        Ok(status.restore_generation)
+        Ok((status.restore_generation, satellite))
     }
 }

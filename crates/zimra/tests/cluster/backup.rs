@@ -366,6 +366,9 @@ fn three_hosts_are_restored_from_a_backup_that_lacks_one() {
         environment.start_server(&format!("up {}", format_options(number)))
     });
     workload.check_restore(&environment, &before);
+    // A second restore that skips the first host would keep the generation.
+    let late_command = "restore backup --host 127.0.0.3 --data-dir again";
+    environment.expect_error(late_command, "was already restored into the cluster");
 }
 
 #[test]
