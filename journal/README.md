@@ -87,6 +87,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [An aggregator for post notices](notice-aggregator.md)
 - [The tail of a first load](first-load.md)
 - [Likes: gathered in the liker's cell, and counted in cached bodies](likes-and-counts.md)
+- [Counts that never go backward](counts-that-never-go-backward.md)
 
 ## Accounts and safety
 

@@ -31,7 +31,7 @@ one number for each source. An unreachable cell makes rows merge and no queue gr
 | A second cache, read for each item | It adds a cache miss for each post to every feed load. |
 | **Counts are in the cached body, and a notice replaces it** | Chosen. The feed path is unchanged, and a post without counts grows by 2 bytes. |
 
-No cell commits the counts that a reader has seen, so a new holder can show slightly earlier ones. That is why they have a `version`. Each change is published in two
+At first no cell committed the counts that a reader had seen, so a new holder could show earlier ones; [now it does](counts-that-never-go-backward.md). Each change is published in two
 rounds: a fetch that is in flight during the first would otherwise stay stale for as long as it is read.
 
 Notices alone were wrong for a copy that no notice reaches, because each read renews it. Tests found three such copies:
@@ -40,7 +40,7 @@ Notices alone were wrong for a copy that no notice reaches, because each read re
 |---|---|
 | Cached by its id, before the cell followed the author | The reply to a follow brings the counts of the latest 20 posts. |
 | Fetched while the search for its archived counts failed | It is evicted at the next tick of 20 s. Not caching it was rejected: the search also times out under overload, and every load would then add a fetch. |
-| Left on a satellite to which a following cell comes, if warming does not replace it | Open, with an expected-failure test. With 7 faults and 490 likes on the `dev` profile, 7 readers saw 22 lower versions; all final counts were exact. A third round after the cache's expiry time would bound the lag, for up to 50% more notices. Ignoring older copies after a lease change would also stop most backward steps, at the cost of hits. Neither was built. |
+| Left on a satellite to which a following cell comes, if warming does not replace it | With 7 faults and 490 likes on the `dev` profile, 7 readers saw 22 lower versions. The cell's committed counts now replace those of the copy. |
 
 ## Parents
 

@@ -1,5 +1,7 @@
 //! Connects the outbox to the modules that build and receive its notices.
 
+use std::borrow::Cow;
+
 use smallvec::smallvec;
 use zimra_protocol::{AccountKey, CellId};
 use zimra_social::CellState;
@@ -84,9 +86,13 @@ impl EnvelopeHandler for NoticeDispatcher {
                 Some(Attachment::Shared) => records,
                 None => None,
             };
-            if let Notice::Publishing(Counts(author, counts)) = notice {
-                publishing::accept_counts(service, *author, counts, destinations);
+            let mut notice = Cow::Borrowed(notice);
+            if matches!(*notice, Notice::Publishing(Counts(..)))
+                && let Notice::Publishing(Counts(author, updates)) = notice.to_mut()
+            {
+                publishing::mark_cached_posts(service, *author, updates);
             }
+            let notice = &*notice;
             for &cell in destinations {
                 let notice = match records {
                     Some(records) => messaging::complete_notice(cell, notice.clone(), records),
@@ -110,6 +116,11 @@ impl EnvelopeHandler for NoticeDispatcher {
     }
 
     fn is_redundant(&self, state: &CellState, notice: &Notice) -> bool {
-        matches!(notice, Notice::Publishing(Counts(..))) || is_notice_merged(state, notice)
+        match notice {
+            Notice::Publishing(Counts(author, updates)) => {
+                !updates.iter().any(|it| state.shown_counts.is_raised_by(*author, it))
+            }
+            _ => is_notice_merged(state, notice),
+        }
     }
 }

@@ -73,6 +73,8 @@ pub struct CellState {
     pub media_holds: crate::media::Holds,
     /// By sequence number, the files of each open report that has any.
     pub reported_files: Table<u64, Vec<zimra_protocol::MediaKey>>,
+    /// The counts of posts that the cell's accounts may have seen.
+    pub shown_counts: engagement::ShownCounts,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -137,6 +139,7 @@ checkpoint_fields!(CellState {
     messaging.invites,
     media_holds,
     reported_files,
+    shown_counts,
 });
 
 impl CellState {
@@ -167,6 +170,7 @@ impl CellState {
             reports: Default::default(),
             media_holds: Default::default(),
             reported_files: Table::default(),
+            shown_counts: Default::default(),
         }
     }
 

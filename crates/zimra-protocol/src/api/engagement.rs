@@ -27,12 +27,16 @@ impl PostCounts {
     }
 
     /// Returns the encoded `body` with these counts, unless it has them or later ones.
-    pub fn update_body(self, mut body: &[u8]) -> Option<Encoded<Post>> {
-        let (post_id, counts): (PostId, Option<Self>) = codec::decode_next(&mut body).ok()?;
-        counts.is_none_or(|it| it.version < self.version).then(|| {
-            let start = codec::encode(&(post_id, Some(self)));
-            Encoded::from_bytes([&start, body].concat().into())
-        })
+    pub fn update_body(self, body: &[u8]) -> Option<Encoded<Post>> {
+        let is_later = Self::from_body(body).is_none_or(|(_, it)| it.version < self.version);
+        (is_later && self.version > 0).then(|| self.replace_in_body(body))?
+    }
+
+    /// Returns the encoded `body` with these counts, or with none if `version` is 0.
+    pub fn replace_in_body(self, mut body: &[u8]) -> Option<Encoded<Post>> {
+        let (post_id, _): (PostId, Option<Self>) = codec::decode_next(&mut body).ok()?;
+        let start = codec::encode(&(post_id, (self.version > 0).then_some(self)));
+        Some(Encoded::from_bytes([&start, body].concat().into()))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Safety argument: only the counts of a [`PostVersion`] change, and a lookup names the revision
 //! that the reader's cell has committed. So nothing else can be stale, and no change invalidates an entry.
+//! A reader gets the counts that its cell has in its [`ShownCounts`].
 //!
 //! Bodies are appended to a log of segments, and the oldest segment is evicted when the cache is
 //! full or the segment expires. A hit in a segment near eviction appends the body again.
@@ -16,18 +17,20 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use zimra_protocol::api::{Post, PostCounts};
-use zimra_protocol::codec::Encoded;
+use zimra_protocol::codec::{self, Encoded};
 use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
+use zimra_social::engagement::ShownCounts;
 use zimra_social::prefetch_value;
 use zimra_social::publishing::PostVersion;
 
 use super::cache_budget::CacheBudget;
 use super::page_bodies::{PageBodies, SealedSegments, Span};
+use super::shown_counts::get_creation_time_s;
 use crate::post_bodies::Bodies;
 
 const SEGMENT_BYTES: usize = 256 * 1024;
 /// The memory of one post's index entry and key, which counts toward its segment's size.
-const ENTRY_OVERHEAD_BYTES: usize = 72;
+const ENTRY_OVERHEAD_BYTES: usize = 80;
 /// The index is split so that growing it rehashes a small part at a time.
 const SHARD_COUNT: usize = 64;
 /// In calls of [`PostCache::advance_clock`].
@@ -42,6 +45,10 @@ struct Location {
     length_bytes: u16,
     /// The satellite that was last sent the body, and the low bits of the tick at that time.
     last_export: Option<(SatelliteId, u16)>,
+    /// The `version` of the body's counts, or 0.
+    counts_version: u32,
+    /// It is 0 until a lookup needs it.
+    created_at_s: u32,
 }
 
 struct Segment {
@@ -102,6 +109,43 @@ impl PostCache {
         Some(Encoded::from_bytes(body))
     }
 
+    /// Returns a post for a reader whose cell has `shown`, with that cell's counts if it has any.
+    pub(super) fn get_shown_post(
+        &mut self,
+        version: PostVersion,
+        shown: &ShownCounts,
+    ) -> Option<Encoded<Post>> {
+        let counts = self.find_shown_counts(version, shown)?;
+        self.update_counts(version.post, counts);
+        let body = self.get_post(version)?;
+        // Later counts would need a commit, and the next notice brings them.
+        let has_later = counts.version > 0
+            && PostCounts::from_body(body.as_bytes()).is_some_and(|(_, it)| it != counts);
+        if has_later { counts.replace_in_body(body.as_bytes()) } else { Some(body) }
+    }
+
+    /// Returns `None` if `version` is missing, or if its counts may be earlier than evicted ones of `shown`.
+    pub(super) fn find_shown_counts(
+        &mut self,
+        version: PostVersion,
+        shown: &ShownCounts,
+    ) -> Option<PostCounts> {
+        self.find_location(version)?;
+        shown.find_counts(version.post, || self.find_creation_time_s(version.post).unwrap_or(0))
+    }
+
+    /// Returns the creation time of any cached revision of `post`.
+    pub(super) fn find_creation_time_s(&mut self, post: PostKey) -> Option<u32> {
+        let location = *self.find_any_revision(post)?;
+        if location.created_at_s > 0 {
+            return Some(location.created_at_s);
+        }
+        let body: Post = codec::decode(self.get_body(&location)).ok()?;
+        let created_at_s = get_creation_time_s(&body);
+        self.find_any_revision(post)?.created_at_s = created_at_s;
+        Some(created_at_s)
+    }
+
     /// Starts loading the index entries of `versions` into the processor's cache.
     pub(super) fn prefetch_locations(&mut self, versions: &[PostVersion]) {
         for &PostVersion { post, .. } in versions {
@@ -109,17 +153,29 @@ impl PostCache {
         }
     }
 
-    pub(super) fn contains_posts(&mut self, versions: &[PostVersion]) -> bool {
+    pub(super) fn contains_posts(&mut self, versions: &[PostVersion], shown: &ShownCounts) -> bool {
         self.prefetch_locations(versions);
-        versions.iter().all(|&version| self.find_location(version).is_some())
+        versions.iter().all(|&version| self.find_shown_counts(version, shown).is_some())
     }
 
-    /// Returns the posts of `versions`, or `None` if any is missing.
-    pub(super) fn get_page(&mut self, versions: &[PostVersion]) -> Option<PageBodies> {
+    /// Returns the posts of `versions`, or `None` if any is missing or has other counts than in `shown`.
+    pub(super) fn get_page(
+        &mut self,
+        versions: &[PostVersion],
+        shown: &ShownCounts,
+    ) -> Option<PageBodies> {
         self.prefetch_locations(versions);
         let (mut spans, mut is_any_near_eviction) = (Vec::with_capacity(versions.len()), false);
         for &version in versions {
             let location = *self.find_location(version)?;
+            let get_created_at_s = || match location.created_at_s {
+                0 => self.find_creation_time_s(version.post).unwrap_or(0),
+                time_s => time_s,
+            };
+            if shown.find_counts(version.post, get_created_at_s)?.version != location.counts_version
+            {
+                return None;
+            }
             is_any_near_eviction |= self.is_near_eviction(&location);
             spans.push(self.get_span(&location));
         }
@@ -150,17 +206,14 @@ impl PostCache {
         }
     }
 
-    /// Gives a cached `post` these counts, unless it has later ones. Returns its version if it changed.
-    pub(super) fn update_counts(
-        &mut self,
-        post: PostKey,
-        counts: PostCounts,
-    ) -> Option<PostVersion> {
-        let location = *self.find_any_revision(post)?;
-        let (version, body) =
-            (PostVersion { post, revision: location.revision }, self.get_body(&location));
-        self.append_body(version, counts.update_body(body)?.as_bytes());
-        Some(version)
+    /// Gives a cached `post` these counts, unless it has later ones.
+    fn update_counts(&mut self, post: PostKey, counts: PostCounts) {
+        if let Some(location) = self.find_any_revision(post).copied()
+            && location.counts_version < counts.version
+            && let Some(body) = counts.replace_in_body(self.get_body(&location))
+        {
+            self.append_body(PostVersion { post, revision: location.revision }, body.as_bytes());
+        }
     }
 
     /// Keeps a cached `post` only until the next tick, because no notice will bring its counts.
@@ -191,7 +244,7 @@ impl PostCache {
         self.tick += 1;
         for post in mem::take(&mut self.incomplete_posts) {
             if let Some(location) = self.find_any_revision(post).copied()
-                && PostCounts::from_body(self.get_body(&location)).is_none()
+                && location.counts_version == 0
                 && let Ok(entry) =
                     self.get_shard(post).find_entry(hash_key(post), |it| it.post == post)
             {
@@ -270,6 +323,8 @@ impl PostCache {
             offset_bytes: self.open_bytes.len() as u32,
             length_bytes,
             last_export: None,
+            counts_version: PostCounts::from_body(body).map_or(0, |(_, it)| it.version),
+            created_at_s: 0,
         };
         self.open_bytes.extend_from_slice(body);
         segment.keys.push(version.post);
@@ -344,7 +399,13 @@ mod tests {
     }
 
     fn create_body(sequence: u32) -> Vec<u8> {
-        sequence.to_le_bytes().repeat(250)
+        // The first bytes read as a post's id, and no counts.
+        [vec![0; 24], sequence.to_le_bytes().repeat(244)].concat()
+    }
+
+    fn get_page(cache: &mut PostCache, sequences: &[u32]) -> Option<PageBodies> {
+        let versions = Vec::from_iter(sequences.iter().map(|&it| create_version(it, 0)));
+        cache.get_page(&versions, &ShownCounts::default())
     }
 
     #[test]
@@ -364,8 +425,7 @@ mod tests {
         let mut cache = create_cache(8);
         for sequence in 0..10_000 {
             cache.insert_post(create_version(sequence, 0), &create_body(sequence));
-            let page =
-                cache.get_page(&[create_version(0, 0), create_version(sequence, 0)]).unwrap();
+            let page = get_page(&mut cache, &[0, sequence]).unwrap();
             let expected = [vec![2], create_body(0), create_body(sequence)].concat();
             assert_eq!(page.encode_posts().as_bytes(), expected);
         }
@@ -381,9 +441,9 @@ mod tests {
         };
         insert_posts(&mut cache, 0..600);
         let sequences = [599, 1, 598, 300];
-        let page = cache.get_page(&sequences.map(|it| create_version(it, 0))).unwrap();
+        let page = get_page(&mut cache, &sequences).unwrap();
         insert_posts(&mut cache, 600..5000);
-        assert!(!cache.contains_posts(&[create_version(599, 0)]));
+        assert!(get_page(&mut cache, &[599]).is_none());
         let expected = [vec![4], sequences.map(create_body).concat()].concat();
         assert_eq!(page.encode_posts().as_bytes(), expected);
     }

@@ -1,20 +1,18 @@
-//! Brings the counts of posts into their bodies: in the author's cell, and in every cache.
-//!
-//! A cached body is replaced only by one with later counts, so a feed load reads no count by itself.
+//! Reads the counts of posts in their author's cell.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
-use zimra_protocol::api::{Post, PostCounts};
-use zimra_protocol::codec::Encoded;
-use zimra_protocol::{AccountKey, CellId, Error, PostKey};
+
+use zimra_protocol::{AccountKey, Error, PostKey};
 use zimra_social::CellState;
-use zimra_social::engagement::{CompleteCounts, StoredCounts, build_counts_record, find_counts};
+use zimra_social::engagement::{
+    CompleteCounts, CountsUpdate, StoredCounts, build_counts_record, build_counts_update,
+};
 use zimra_social::publishing::BACKFILL_POST_COUNT;
 use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
 
-use super::warming;
 use crate::Service;
 
 /// A read returns its posts without archived counts after this time. Their search needs two archive
@@ -50,39 +48,10 @@ pub(super) async fn read_archived_counts(
     }
 }
 
-/// Lists the counts that `state` has of the posts of `author` that a follow delivers, by post number.
-pub(super) fn list_backfill_counts(
-    state: &CellState,
-    author: AccountKey,
-) -> Vec<(u32, PostCounts)> {
+/// Lists the counts that `state` has of the posts of `author` that a follow delivers.
+pub(super) fn list_backfill_counts(state: &CellState, author: AccountKey) -> Vec<CountsUpdate> {
     let sequences = (1..=state.publishing.get_head(author.index).sequence).rev();
-    Vec::from_iter(sequences.take(BACKFILL_POST_COUNT as usize).filter_map(|sequence| {
-        Some((sequence, find_counts(state, PostKey { author, sequence })?.to_counts()?))
-    }))
-}
-
-/// Updates the cached posts of `author`, here and on the successors of `cells`.
-pub(crate) fn accept_counts(
-    service: &Service,
-    author: AccountKey,
-    counts: &[(u32, PostCounts)],
-    cells: &[CellId],
-) {
-    for &(sequence, counts) in counts {
-        let post = PostKey { author, sequence };
-        let Some(version) = service.publishing.cache.borrow_mut().update_counts(post, counts)
-        else {
-            continue;
-        };
-        cells.iter().for_each(|&cell| warming::forward_posts(service, cell, None, [version]));
-    }
-}
-
-/// Keeps the feed of `reader` from showing earlier counts than `bodies`, which it is about to see.
-pub(super) fn record_shown_counts(service: &Service, reader: AccountKey, bodies: &[Encoded<Post>]) {
-    for (post_id, counts) in bodies.iter().filter_map(|it| PostCounts::from_body(it.as_bytes())) {
-        if let Some(post) = service.shared.cipher.decrypt_post(post_id) {
-            accept_counts(service, post.author, &[(post.sequence, counts)], &[reader.cell]);
-        }
-    }
+    let posts =
+        sequences.take(BACKFILL_POST_COUNT as usize).map(|sequence| PostKey { author, sequence });
+    posts.filter_map(|post| build_counts_update(state, post)).collect()
 }

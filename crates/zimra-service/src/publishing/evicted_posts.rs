@@ -24,6 +24,7 @@ use super::feed::LoadedPage;
 use super::feed_page::SelectedPage;
 use super::fetch::{commit_heads, fetch_versions, list_heads};
 use super::lists::MAX_SCAN_ROUNDS;
+use super::shown_counts::CountsRead;
 use crate::Service;
 
 const SINCE_BITS: u32 = 18;
@@ -249,19 +250,25 @@ async fn read_bodies<T>(
     candidates: &[(T, PostVersion)],
 ) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
     let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
-    for (index, &(_, version)) in candidates.iter().enumerate() {
-        bodies.push(service.publishing.cache.borrow_mut().get_post(version));
-        if bodies[index].is_none() {
-            misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
+    let counts_read = {
+        let shown = &service.host.read_cell(reader.cell)?.shown_counts;
+        for (index, &(_, version)) in candidates.iter().enumerate() {
+            bodies.push(service.publishing.cache.borrow_mut().get_shown_post(version, shown));
+            if bodies[index].is_none() {
+                misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
+            }
         }
-    }
+        CountsRead::new(reader.cell, shown)
+    };
+    let scope = counts_read.get_fetch_scope();
     let fetches = misses.iter().map(|(&cell, (_, versions))| {
-        service.skip_if_unreachable(cell, fetch_versions(service, versions))
+        service.skip_if_unreachable(cell, fetch_versions(service, versions, scope))
     });
     let fetched: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
     let Some(fetched) = fetched else { return Ok(None) };
     commit_heads(service, reader, fetched.iter().flat_map(|it| list_heads(it))).await?;
     let indexes = misses.into_values().flat_map(|(indexes, _)| indexes);
     indexes.zip(fetched.into_iter().flatten()).for_each(|(index, post)| bodies[index] = post.body);
+    counts_read.commit_counts(service, bodies.iter_mut().flatten()).await?;
     Ok(Some(bodies))
 }

@@ -9,6 +9,7 @@ use super::evicted_posts::{EvictedPosition, continue_page, is_continued};
 use super::feed_page::{SelectedPage, build_page, select_page};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
 use super::readers::{ACTIVITY_S, Activation};
+use super::shown_counts::{CountsRead, FetchScope};
 use super::{CachedPage, add_count, warming};
 use crate::Service;
 use crate::accounts::authenticate_request;
@@ -30,7 +31,8 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     if is_continued(&state, session.account, position, &page.entries) {
         return None;
     }
-    let items = service.publishing.cache.borrow_mut().get_page(&page.entries.items)?;
+    let items =
+        service.publishing.cache.borrow_mut().get_page(&page.entries.items, &state.shown_counts)?;
     record_load(service, session.account);
     Some(CachedPage(build_page(service, session.account, page, items)))
 }
@@ -110,21 +112,24 @@ async fn load_page(
 ) -> Result<LoadedPage, Error> {
     let (mut permit, mut previous_page) = (None, None);
     loop {
-        let (is_continued, page) = {
+        let (is_continued, page, counts_read, cached) = {
             let state = service.host.read_cell(reader.cell)?;
             let page = select_page(service, &state, reader, position, limit)?;
-            (is_continued(&state, reader, position, &page.entries), page)
+            let (mut cache, shown) = (service.publishing.cache.borrow_mut(), &state.shown_counts);
+            let versions = &page.entries.items;
+            let cached = (permit.is_some() || cache.contains_posts(versions, shown)).then(|| {
+                Vec::from_iter(versions.iter().map(|&it| cache.get_shown_post(it, shown)))
+            });
+            let is_continued = is_continued(&state, reader, position, &page.entries);
+            (is_continued, page, CountsRead::new(reader.cell, shown), cached)
         };
-
-        let cache = &service.publishing.cache;
-        if permit.is_none() && !cache.borrow_mut().contains_posts(&page.entries.items) {
+        let Some(cached) = cached else {
             // Other loads may fetch some of the posts meanwhile.
             permit = Some(service.host.admit_work(class, reader.cell).await?);
             continue;
-        }
-        let versions = page.entries.items.iter();
-        let cached = Vec::from_iter(versions.map(|&it| cache.borrow_mut().get_post(it)));
-        let fetched = match fetch_missing_posts(service, position, &page, &cached).await? {
+        };
+        let scope = counts_read.get_fetch_scope();
+        let fetched = match fetch_missing_posts(service, position, &page, &cached, scope).await? {
             PageRead::Complete(posts) => posts,
             PageRead::Truncated(item_count) => {
                 limit = item_count as u32;
@@ -134,9 +139,10 @@ async fn load_page(
         commit_heads(service, reader, list_heads(&fetched)).await?;
         let mut fetched = fetched.into_iter();
         let bodies = cached.into_iter().filter_map(|body| body.or_else(|| fetched.next()?.body));
-        let bodies = Vec::from_iter(bodies);
+        let mut bodies = Vec::from_iter(bodies);
         // No head hides a post that its author's cell lost in a forced recovery, so it is omitted.
         if bodies.len() == page.entries.items.len() || previous_page.as_ref() == Some(&page) {
+            counts_read.commit_counts(service, &mut bodies).await?;
             return Ok(LoadedPage { page, bodies, has_missed: permit.is_some(), is_continued });
         }
         previous_page = Some(page);
@@ -149,6 +155,7 @@ async fn fetch_missing_posts(
     position: SyncPosition,
     page: &SelectedPage,
     cached: &[Option<Encoded<Post>>],
+    scope: FetchScope,
 ) -> Result<PageRead<Vec<FetchedPost>>, Error> {
     let misses =
         page.entries.items.iter().zip(cached).map(|(&it, body)| body.is_none().then_some(it));
@@ -158,5 +165,5 @@ async fn fetch_missing_posts(
         cells.reverse();
     }
     let versions = Vec::from_iter(misses.flatten());
-    service.read_page_items(&cells, fetch_versions(service, &versions)).await
+    service.read_page_items(&cells, fetch_versions(service, &versions, scope)).await
 }

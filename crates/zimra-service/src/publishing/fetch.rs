@@ -20,6 +20,7 @@ use zimra_social::streams::StreamKey;
 
 use super::counts::read_archived_counts;
 use super::relations::ReadHead;
+use super::shown_counts::FetchScope;
 use super::{add_count, cache_posts};
 use crate::Service;
 
@@ -209,14 +210,18 @@ pub(super) async fn fetch_parent(
 pub(super) async fn fetch_versions(
     service: &Service,
     versions: &[PostVersion],
+    scope: FetchScope,
 ) -> Result<Vec<FetchedPost>, Error> {
     let fetches = &service.publishing.fetches;
     let mut new_versions = BTreeMap::<_, Vec<_>>::new();
-    for version in versions.iter().filter(|version| !fetches.borrow().contains_key(version)) {
+    for version in
+        versions.iter().filter(|&&version| !fetches.borrow().contains_key(&(version, scope)))
+    {
         new_versions.entry(version.post.author.cell).or_default().push(*version);
     }
-    new_versions.into_values().for_each(|versions| start_fetch(service, versions));
-    let waits: Vec<_> = versions.iter().map(|version| fetches.borrow()[version].clone()).collect();
+    new_versions.into_values().for_each(|versions| start_fetch(service, versions, scope));
+    let waits: Vec<_> =
+        versions.iter().map(|&version| fetches.borrow()[&(version, scope)].clone()).collect();
     let mut posts = Vec::with_capacity(waits.len());
     for (fetch, index) in waits {
         posts.push(fetch.await.map_err(|_| ErrorCode::Unavailable)??[index].clone());
@@ -225,16 +230,17 @@ pub(super) async fn fetch_versions(
 }
 
 /// Runs the fetch as its own task, so that it fills the cache even after its waiters' deadlines.
-fn start_fetch(service: &Service, versions: Vec<PostVersion>) {
+fn start_fetch(service: &Service, versions: Vec<PostVersion>, scope: FetchScope) {
     add_count(&service.publishing.counters.fetched_posts, versions.len());
     let (sender, receiver) = oneshot::channel();
     let fetch = receiver.shared();
-    let entries = versions.iter().enumerate().map(|(index, &key)| (key, (fetch.clone(), index)));
+    let entries =
+        versions.iter().enumerate().map(|(index, &key)| ((key, scope), (fetch.clone(), index)));
     service.publishing.fetches.borrow_mut().extend(entries);
     service.spawn_task(async move |service| {
         let result = fetch_posts(&service, versions.iter().map(|version| version.post)).await;
-        for version in &versions {
-            service.publishing.fetches.borrow_mut().remove(version);
+        for &version in &versions {
+            service.publishing.fetches.borrow_mut().remove(&(version, scope));
         }
         _ = sender.send(result.inspect(|posts| cache_fetched_posts(&service, posts)).map(Rc::from));
     });

@@ -12,8 +12,8 @@ use zimra_social::accounts::create_not_found_error;
 use zimra_social::publishing::{AuthorHead, build_post_finder};
 use zimra_social::streams::{Record, StreamKey};
 
-use super::counts::record_shown_counts;
 use super::fetch::{commit_heads, fetch_posts};
+use super::shown_counts::CountsRead;
 use crate::Service;
 use crate::validation::{check_limit, decrypt_cursor};
 
@@ -54,13 +54,14 @@ pub(super) async fn list_posts(
         }
         None => u32::MAX,
     };
-    let PostPage { items, next_sequence, head } =
+    let counts_read = CountsRead::from_reader(service, reader)?;
+    let PostPage { mut items, next_sequence, head } =
         service.call_cell(author.cell, ReadPostPage { author, last_sequence, limit }).await?;
     commit_heads(service, reader, [(author, &head)]).await?;
     if head.is_hidden() || service.has_block(reader, author).await? {
         return Err(create_not_found_error());
     }
-    record_shown_counts(service, reader, &items);
+    counts_read.commit_counts(service, &mut items).await?;
     let cursor =
         service.shared.cipher.encrypt_cursor(CursorKind::Posts, author, next_sequence.into());
     Ok(Page { items, next_cursor: (next_sequence > 0).then_some(cursor) })

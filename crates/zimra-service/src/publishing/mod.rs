@@ -26,6 +26,7 @@ mod recent_posts;
 mod relations;
 mod replies;
 mod reply_removal;
+mod shown_counts;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -36,13 +37,14 @@ use std::time::Duration;
 use futures::future::AbortHandle;
 use rustc_hash::FxHashMap;
 use zimra_config::ClusterConfig;
-use zimra_protocol::api::{PostRequest, Request, Response};
+use zimra_protocol::api::{PostCounts, PostRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error};
 use zimra_social::define_requests;
+use zimra_social::engagement::ShowCounts;
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
 use cache::PostCache;
-pub(crate) use counts::accept_counts;
+
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 pub(crate) use fetch::commit_heads;
 use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, SharedFetch};
@@ -65,6 +67,8 @@ use relations::{BlockChange, FollowChange, PrepareFollow, PreparedFollow, ReadHe
 pub(crate) use relations::{list_blocks, list_following};
 use replies::{ReadReplyLinks, ReplyLinks};
 use reply_removal::ReadPostTime;
+use shown_counts::FetchScope;
+pub(crate) use shown_counts::mark_cached_posts;
 use warming::{Handoffs, WarmCache};
 pub(crate) use warming::{is_warming_successor, prepare_handoff};
 
@@ -78,7 +82,7 @@ pub(crate) struct WorkerState {
     readers: RefCell<ActiveReaders>,
     is_expiry_running: Cell<bool>,
     /// The fetches in flight. Each ends within the timeout of a call.
-    fetches: RefCell<FxHashMap<PostVersion, SharedFetch>>,
+    fetches: RefCell<FxHashMap<(PostVersion, FetchScope), SharedFetch>>,
     pending_follows: PendingFollows,
     confirmations: Confirmations,
     handoffs: RefCell<Handoffs>,
@@ -213,6 +217,7 @@ define_cell_calls! {
         FetchParent -> FetchedParent = fetch::read_local_parent(service, call.0).await,
         ReadPostTime -> Option<zimra_protocol::Timestamp> =
             reply_removal::read_post_time(service, call).await,
+        ShowCounts -> Vec<PostCounts> = shown_counts::show_counts(service, cell, call).await,
     }
 }
 

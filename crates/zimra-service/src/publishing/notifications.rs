@@ -10,7 +10,7 @@ use zimra_social::engagement::{MarkNotificationsRead, StoredNotification};
 use zimra_social::streams::{ResultKind, StreamKey};
 
 use super::lists::read_newest_records;
-use super::recent_posts::{RecentPost, read_recent_posts};
+use super::recent_posts::{RecentPost, read_shown_posts};
 use crate::Service;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
@@ -40,11 +40,9 @@ pub(super) async fn list_notifications(
     };
     let actors = Vec::from_iter(rows.iter().map(|row| row.1.sender));
     let keys = Vec::from_iter(rows.iter().filter_map(|row| row.2.post));
-    let (summaries, posts) = try_join(
-        service.read_summaries(reader, &actors),
-        read_recent_posts(service, reader, &keys),
-    )
-    .await?;
+    let (summaries, posts) =
+        try_join(service.read_summaries(reader, &actors), read_shown_posts(service, reader, &keys))
+            .await?;
     let (mut items, mut posts, cipher) = (Vec::new(), posts.into_iter(), &service.shared.cipher);
     for ((sequence, record, stored, is_blocked), summary) in rows.into_iter().zip(summaries) {
         let StoredNotification { kind, actor_count, post: key } = stored;

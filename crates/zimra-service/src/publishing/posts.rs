@@ -14,9 +14,9 @@ use zimra_social::publishing::{
 };
 use zimra_social::streams::{Record, StreamKey};
 
-use super::counts::record_shown_counts;
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
 use super::recent_posts::read_recent_posts;
+use super::shown_counts::CountsRead;
 use super::{cache_posts, notices, warming};
 use crate::Service;
 use crate::media::{check_text_with_attachments, decrypt_attachments, delete_attachments};
@@ -175,27 +175,27 @@ fn encode_and_cache_post(
     Ok(body)
 }
 
-/// Reads a post for `reader`. Returns `None` if it is deleted or does not exist.
-async fn find_post(
-    service: &Service,
-    reader: AccountKey,
-    post: PostKey,
-) -> Result<Option<Encoded<Post>>, Error> {
-    let mut fetched = fetch_posts(service, [post]).await?;
-    commit_heads(service, reader, list_heads(&fetched)).await?;
-    let body = fetched.pop().and_then(|post| post.body);
-    record_shown_counts(service, reader, body.as_slice());
-    Ok(body)
-}
-
 pub(super) async fn get_post(
     service: &Service,
     reader: AccountKey,
     post: PostKey,
 ) -> Result<Encoded<Post>, Error> {
-    let body = find_post(service, reader, post).await?;
+    let counts_read = CountsRead::from_reader(service, reader)?;
+    let mut body = read_visible_post(service, reader, post).await?;
+    counts_read.commit_counts(service, [&mut body]).await?;
+    Ok(body)
+}
+
+/// Reads a post whose counts `reader` will not see.
+pub(super) async fn read_visible_post(
+    service: &Service,
+    reader: AccountKey,
+    post: PostKey,
+) -> Result<Encoded<Post>, Error> {
+    let mut fetched = fetch_posts(service, [post]).await?;
+    commit_heads(service, reader, list_heads(&fetched)).await?;
     let has_block = service.has_block(reader, post.author).await?;
-    body.filter(|_| !has_block).ok_or_else(create_not_found_error)
+    fetched.pop().and_then(|it| it.body).filter(|_| !has_block).ok_or_else(create_not_found_error)
 }
 
 pub(super) struct PostDeletion(PostKey);

@@ -16,6 +16,7 @@ use zimra_social::messaging::get_peer_revision;
 use zimra_social::publishing::PostVersion;
 
 use super::fetch::{FetchPosts, cache_fetched_posts, commit_heads, list_heads};
+use super::shown_counts::CountsRead;
 use super::warming;
 use crate::Service;
 use crate::service::EXPIRY_INTERVAL;
@@ -93,11 +94,36 @@ impl Confirmations {
     }
 }
 
-/// Returns `keys` in order, whatever the blocks of `reader` are.
+/// Returns `keys` in order, whatever the blocks of `reader` are. Their counts are not for `reader` to see.
 pub(super) async fn read_recent_posts(
     service: &Service,
     reader: AccountKey,
     keys: &[PostKey],
+) -> Result<Vec<RecentPost>, Error> {
+    read_posts(service, reader, keys, false).await
+}
+
+/// Like [`read_recent_posts`], with counts that `reader` may see.
+pub(super) async fn read_shown_posts(
+    service: &Service,
+    reader: AccountKey,
+    keys: &[PostKey],
+) -> Result<Vec<RecentPost>, Error> {
+    let counts_read = CountsRead::from_reader(service, reader)?;
+    let mut posts = read_posts(service, reader, keys, true).await?;
+    let bodies = posts.iter_mut().filter_map(|post| match post {
+        RecentPost::Found(body) => Some(body),
+        RecentPost::Missing | RecentPost::Unreachable => None,
+    });
+    counts_read.commit_counts(service, bodies).await?;
+    Ok(posts)
+}
+
+async fn read_posts(
+    service: &Service,
+    reader: AccountKey,
+    keys: &[PostKey],
+    needs_counts: bool,
 ) -> Result<Vec<RecentPost>, Error> {
     let (confirmations, now) =
         (&service.publishing.confirmations, service.host.get_time().monotonic);
@@ -114,7 +140,12 @@ pub(super) async fn read_recent_posts(
                 confirmed_revisions.push((post.author, revision));
             }
             let revision = revision.max(get_peer_revision(&state, post.author));
-            service.publishing.cache.borrow_mut().get_post(PostVersion { post, revision })
+            let (mut cache, version) =
+                (service.publishing.cache.borrow_mut(), PostVersion { post, revision });
+            if needs_counts {
+                cache.find_shown_counts(version, &state.shown_counts)?;
+            }
+            cache.get_post(version)
         };
         Vec::from_iter(keys.iter().map(|&post| find_cached(post)))
     };
@@ -156,7 +187,7 @@ pub(super) async fn get_posts(
             }
         }
     }
-    let posts = read_recent_posts(service, reader, &keys).await?.into_iter();
+    let posts = read_shown_posts(service, reader, &keys).await?.into_iter();
     let items = posts.filter_map(|post| match post {
         RecentPost::Found(body) => Some(body),
         RecentPost::Missing | RecentPost::Unreachable => None,

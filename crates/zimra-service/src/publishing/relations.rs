@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use futures::future::select;
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::{AccountSummary, Page, PageQuery, PostCounts, Response};
+use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
 use zimra_protocol::hash::AddedField;
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
+use zimra_social::engagement::CountsUpdate;
 use zimra_social::outbox;
 use zimra_social::publishing::{
-    AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, SetBlocked, SetFollowing, Topic,
+    AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, Notice, SetBlocked, SetFollowing, Topic,
     build_notice,
 };
 
 use super::notices::CommitNotice;
-use super::{counts, feed, lists, notices};
+use super::{counts, feed, lists, mark_cached_posts, notices};
 use crate::Service;
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -42,7 +43,7 @@ pub struct PreparedFollow {
     /// The author's block or unblock of the follower, if it may be undelivered.
     notice: Option<Box<CommitNotice>>,
     /// The follower's cache can have copies of the author's posts that no notice has updated.
-    counts: Vec<(u32, PostCounts)>,
+    counts: Vec<CountsUpdate>,
 }
 
 pub(super) fn prepare_follow(
@@ -103,9 +104,16 @@ impl<'a> WriteOperation<'a> for FollowChange {
         }
         let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
         let head = if is_following {
-            let PreparedFollow { head, notice, counts } =
+            let PreparedFollow { head, notice, mut counts } =
                 service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
-            counts::accept_counts(service, author, &counts, &[follower.cell]);
+            mark_cached_posts(service, author, &mut counts);
+            let state = service.host.peek_cell(follower.cell);
+            if state.is_some_and(|state| {
+                counts.iter().any(|it| state.shown_counts.is_raised_by(author, it))
+            }) {
+                let notice = CommitNotice(Notice::Counts(author, counts));
+                notices::commit_notice(service, follower.cell, &notice).await?;
+            }
             if let Some(notice) = notice {
                 // If it arrived after the follow, the notice of an earlier block would end that.
                 notices::commit_notice(service, follower.cell, &notice).await?;

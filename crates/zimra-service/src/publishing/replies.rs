@@ -13,6 +13,7 @@ use zimra_social::streams::StreamKey;
 
 use super::fetch::{commit_heads, fetch_posts, list_heads};
 use super::lists::{MAX_SCAN_ROUNDS, compute_round_length};
+use super::shown_counts::CountsRead;
 use super::{notices, posts};
 use crate::Service;
 use crate::block_filter::{BlockPair, FindBlocks};
@@ -123,8 +124,10 @@ pub(super) async fn list_replies(
         Position::from_bits(decrypt_cursor(service, kind, parent.author, cursor, "cursor")?, parent)
     });
     let scan = scan_replies(service, reader, parent, start.transpose()?, check_limit(query.limit)?);
-    let (_, (items, next)) = try_join(posts::get_post(service, reader, parent), scan).await?;
-    super::counts::record_shown_counts(service, reader, &items);
+    let counts_read = CountsRead::from_reader(service, reader)?;
+    let (_, (mut items, next)) =
+        try_join(posts::read_visible_post(service, reader, parent), scan).await?;
+    counts_read.commit_counts(service, &mut items).await?;
     let next_cursor = next.map(|it| cipher.encrypt_cursor(kind, parent.author, it.to_bits(parent)));
     Ok(Page { items, next_cursor })
 }

@@ -2,6 +2,7 @@
 //!
 //! - `zimra_history` checks clients' operations against the promises.
 //! - `responses` checks what that history omits: error codes, answer times and handles.
+//! - `counts` checks that no account's counts of a post go backward.
 //! - `invariants` checks disks and replicas after every event.
 //! - `archive` checks the archive stores against the holders that the cells record.
 //! - `lost_batches` names the entries of those stores that a forced recovery has left behind.
@@ -9,6 +10,7 @@
 
 mod archive;
 mod convergence;
+mod counts;
 mod cursors;
 mod invariants;
 mod lost_batches;
@@ -25,6 +27,7 @@ pub(crate) use self::archive::{
     check_archive_copies, check_archive_holders, list_archived_partitions,
 };
 pub(crate) use self::convergence::{Subject, check_redundancy, list_unconverged};
+use self::counts::SeenCounts;
 use self::cursors::ExpiredCursors;
 use self::invariants::Invariants;
 pub(crate) use self::invariants::format_write_tag;
@@ -57,6 +60,7 @@ pub(crate) struct Checks {
     handles: Handles,
     password_results: PasswordResults,
     expired_cursors: ExpiredCursors,
+    seen_counts: SeenCounts,
     violations: Vec<String>,
 }
 
@@ -77,6 +81,7 @@ impl Checks {
             handles: Handles::default(),
             password_results: PasswordResults::default(),
             expired_cursors: ExpiredCursors::default(),
+            seen_counts: SeenCounts::default(),
             violations: Vec::new(),
         }
     }
@@ -94,6 +99,7 @@ impl Checks {
     /// Records that a forced recovery may give the last log indexes of `group` other entries.
     pub(crate) fn permit_new_history(&mut self, group: GroupId) {
         self.invariants.state_hashes.retain(|(other, _), _| *other != group);
+        self.seen_counts = SeenCounts::default();
     }
 
     pub(crate) fn check_observation(&mut self, cluster: &Cluster, observation: &Observation) {

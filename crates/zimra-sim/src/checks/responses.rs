@@ -76,6 +76,8 @@ impl Checks {
             let result =
                 self.expired_cursors.check_attempt(&self.cipher, session.account, attempt, end);
             self.record_result(end, result);
+            let result = self.seen_counts.check_attempt(session.account, attempt, end);
+            self.record_result(end, result);
         }
         let result = self.check_attempt(cluster, attempt).and(self.check_password_repeat(attempt));
         self.record_result(end, result.map_err(|reason| format!("{reason}: {attempt:?}")));

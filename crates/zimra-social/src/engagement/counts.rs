@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::PostCounts;
 use zimra_protocol::{AccountKey, PostKey, codec};
 
-use super::{CountKind, start_task};
+use super::{CountKind, CountsUpdate, start_task};
 use crate::publishing::{Effect, Topic};
 use crate::streams::{Body, Record, StreamKey, build_header_record};
 use crate::{CellState, Effects, Rules, outbox};
@@ -18,6 +18,8 @@ use crate::{CellState, Effects, Rules, outbox};
 const RETAINED_ENTRY_COUNT: usize = 8;
 /// The counts in one notice, which keeps it under 100 KB.
 const MAX_NOTICE_ENTRY_COUNT: usize = 4096;
+/// The bits of a `change_count` below the number of forced recoveries.
+const CHANGE_COUNT_BITS: u32 = 24;
 
 /// The sums of the changes to the counts of a post.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -142,8 +144,18 @@ pub(super) fn change_count(
     store_counts(state, post, counts.add_changes(changes), effects);
 }
 
-fn store_counts(state: &mut CellState, post: PostKey, counts: StoredCounts, effects: &mut Effects) {
+fn store_counts(
+    state: &mut CellState,
+    post: PostKey,
+    mut counts: StoredCounts,
+    effects: &mut Effects,
+) {
     let (engagement, index) = (&mut state.engagement, post.author.index);
+    if !engagement.incomplete_counts.contains_key(&(index, post.sequence)) {
+        // The counts must supersede those that a forced recovery lost, which other cells keep.
+        let floor = u32::from(state.streams.gaps.count_recoveries()) << CHANGE_COUNT_BITS;
+        counts.change_count = counts.change_count.max(floor);
+    }
     engagement.count_version += 1;
     let version = engagement.count_version;
     engagement.count_entries.insert((index, post.sequence), CountEntry { counts, version });
@@ -171,16 +183,21 @@ fn list_entries(state: &CellState, index: u32) -> impl Iterator<Item = (PostKey,
     entries.map(move |(&(_, sequence), entry)| (PostKey { author, sequence }, entry.version))
 }
 
-/// Returns the counts of the author `index` that changed at `first_version` or later, by post number.
+/// Returns the counts of the local `post` for other cells, if it has any and they need no search.
+pub fn build_counts_update(state: &CellState, post: PostKey) -> Option<CountsUpdate> {
+    let counts = find_counts(state, post)?.to_counts()?;
+    Some(CountsUpdate { sequence: post.sequence, counts, created_at_s: None })
+}
+
+/// Returns the counts of the author `index` that changed at `first_version` or later.
 pub(crate) fn list_changed_counts(
     state: &CellState,
     index: u32,
     first_version: u64,
-) -> Vec<(u32, PostCounts)> {
+) -> Vec<CountsUpdate> {
     let posts = list_entries(state, index).filter(|&(_, version)| version >= first_version);
-    let counts =
-        posts.filter_map(|(post, _)| Some((post.sequence, find_counts(state, post)?.to_counts()?)));
-    counts.take(MAX_NOTICE_ENTRY_COUNT).collect()
+    let updates = posts.filter_map(|(post, _)| build_counts_update(state, post));
+    updates.take(MAX_NOTICE_ENTRY_COUNT).collect()
 }
 
 pub(super) fn publish_counts(state: &mut CellState, index: u32) {

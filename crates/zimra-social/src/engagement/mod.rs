@@ -2,14 +2,16 @@
 //!
 //! An account's cell logs what the account adds to others' posts, and gathers the resulting
 //! [`Activity`] by target. A target's cell applies each batch of it exactly once. No like is sent to a
-//! follower: the author's cell publishes the changed counts in rounds, and they only update caches.
+//! follower: the author's cell publishes the changed counts in rounds, and each follower cell commits those that it shows.
 
 mod activity;
 mod contributions;
 mod counts;
 mod mentions;
 mod notifications;
+mod shown_counts;
 
+use zimra_protocol::api::PostCounts;
 use zimra_protocol::{CellId, Error, PostKey};
 
 pub use activity::ActivityBatch;
@@ -21,14 +23,16 @@ pub use contributions::{
 };
 pub(crate) use contributions::{record_post, record_post_deletion, start_retraction};
 pub use counts::{
-    ChangedVersions, CompleteCounts, PublishCounts, StoredCounts, build_counts_record, find_counts,
-    get_partial_counts,
+    ChangedVersions, CompleteCounts, PublishCounts, StoredCounts, build_counts_record,
+    build_counts_update, find_counts, get_partial_counts,
 };
 pub(crate) use counts::{list_changed_counts, record_link};
 pub use mentions::{PendingMentions, ResolveMentions};
 pub use notifications::{
     FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
 };
+pub(crate) use shown_counts::apply_updates;
+pub use shown_counts::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Table, define_requests, publishing};
@@ -97,6 +101,7 @@ define_requests! {
         FlushNotifications -> (),
         MarkNotificationsRead -> (),
         ResolveMentions -> (),
+        ShowCounts -> Vec<PostCounts>,
     }
 }
 
@@ -110,6 +115,7 @@ pub(crate) fn apply_command(
         Command::MarkNotificationsRead(it) => {
             Outcome::MarkNotificationsRead(notifications::mark_read(state, it, effects)?)
         }
+        Command::ShowCounts(it) => Outcome::ShowCounts(shown_counts::show_counts(state, it)?),
         Command::RetractContributions(it) => {
             contributions::retract_contributions(state, it, effects);
             Outcome::RetractContributions(())

@@ -1,12 +1,12 @@
 //! The publishing topics of the outbox, and the notices that other cells commit about them.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::api::PostCounts;
+
 use zimra_protocol::{AccountKey, CellId};
 
 use super::reconciliation::find_lost_head;
 use super::{AuthorHead, BlockNotice, FollowerCount, ReplyLink, blocks, feeds, follows, posts};
-use crate::engagement::{self, ActivityBatch};
+use crate::engagement::{self, ActivityBatch, CountsUpdate};
 use crate::outbox::DeliveryClass;
 use crate::{CellState, Effects};
 
@@ -63,8 +63,8 @@ pub enum Notice {
     Query(Topic),
     /// Activity from this cell.
     Activity(CellId, ActivityBatch),
-    /// The counts of an author's posts, by their numbers. They update caches, and no cell needs to commit them.
-    Counts(AccountKey, Vec<(u32, PostCounts)>),
+    /// The counts of an author's posts.
+    Counts(AccountKey, Vec<CountsUpdate>),
 }
 
 /// Returns the notice that covers the versions of `topic` from `first_version` on, and the cells
@@ -125,7 +125,7 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
             Notice::Activity(source, batch) => {
                 engagement::apply_batch(state, source, batch, effects)
             }
-            Notice::Counts(..) => {}
+            Notice::Counts(author, updates) => engagement::apply_updates(state, author, &updates),
             Notice::Query(topic) => publish_topic(state, topic, 0),
         }
     }

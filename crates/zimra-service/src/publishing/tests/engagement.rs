@@ -137,7 +137,9 @@ fn cached_feed_gets_counts_without_a_fetch_and_never_shows_earlier_ones() {
     assert_eq!(repost.repost_of, Some(post_id));
     let reply_id = create_reply(carol, "reply", Some(post_id)).unwrap();
     cluster.advance_time(Duration::from_secs(25));
+    let proposal_count = cluster.count_proposals(bob.key.cell);
     assert_eq!([bob, alice].map(get_feed_counts), [[1, 1, 1]; 2]);
+    assert_eq!(cluster.count_proposals(bob.key.cell), proposal_count);
     assert_eq!(get_fetch_count(&cluster, bob.key.cell), fetch_count);
 
     for post_id in [repost.post_id, reply_id, reply_id] {
@@ -187,9 +189,8 @@ fn feed_gets_archived_counts_when_their_holders_return() {
     assert_eq!(count_likes(), 20);
 }
 
-/// A known issue: a worker gets no counts while none of its cells follows the author.
+/// A worker gets no counts while none of its cells follows the author.
 #[test]
-#[should_panic(expected = "the counts went backward")]
 fn feed_keeps_its_counts_on_a_holder_that_has_an_earlier_copy() {
     let cluster = TestCluster::new();
     let [alice, bob, carol] = sign_up_users(&cluster);
@@ -203,7 +204,52 @@ fn feed_keeps_its_counts_on_a_holder_that_has_an_earlier_copy() {
     cluster.advance_time(Duration::from_secs(55));
     assert_eq!(get_feed_counts(bob), [1, 0, 0]);
     cluster.move_lease_to(bob.key.cell, first_holder);
-    assert_eq!(get_feed_counts(bob), [1, 0, 0], "the counts went backward");
+    alice.set_cell_reachable(false);
+    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+}
+
+#[test]
+fn counts_of_a_single_read_outlast_a_lease_change_and_the_eviction_of_their_entry() {
+    for is_evicted in [false, true] {
+        let cluster = TestCluster::new();
+        let [alice, bob, carol] = sign_up_users(&cluster);
+        set_following(bob, alice, true).unwrap();
+        let post_id = create_post(alice, "post");
+        wait_for_delivery(&cluster);
+        let other_ids = Vec::from_iter((0..if is_evicted { 1100 } else { 0 }).map(|_| {
+            cluster.advance_time(Duration::from_millis(200));
+            let other_id = create_post(carol, "other");
+            set_liked(carol, other_id, true).unwrap();
+            other_id
+        }));
+        assert_eq!(get_feed_counts(bob), [0, 0, 0]);
+        let first_holder = get_satellite(&cluster, bob.key.cell);
+        cluster.move_lease(bob.key.cell);
+        set_liked(alice, post_id, true).unwrap();
+        assert_eq!(get_counts(bob, post_id), [1, 0, 0]);
+        other_ids.chunks(200).for_each(|ids| assert_eq!(get_texts(bob, ids).len(), ids.len()));
+        let eviction_count = cluster.get_state(bob.key.cell).shown_counts.get_eviction_count();
+        assert_eq!(eviction_count, u32::from(is_evicted));
+        cluster.move_lease_to(bob.key.cell, first_holder);
+        assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+        let get_costs =
+            || (get_fetch_count(&cluster, bob.key.cell), cluster.count_proposals(bob.key.cell));
+        let costs = get_costs();
+        assert_eq!((get_feed_counts(bob), get_costs()), ([1, 0, 0], costs));
+    }
+}
+
+#[test]
+fn counts_after_a_forced_recovery_supersede_the_lost_ones() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_id = create_post(alice, "post");
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    (0..4).for_each(|index| set_liked(alice, post_id, index % 2 == 0).unwrap());
+    assert_eq!(get_counts(bob, post_id), [0, 0, 0]);
+    recover_cell();
+    set_liked(alice, post_id, true).unwrap();
+    assert_eq!(get_counts(bob, post_id), [1, 0, 0]);
 }
 
 #[test]
@@ -212,7 +258,14 @@ fn old_counts_leave_the_cell_and_still_change() {
     let [alice, bob, carol] = sign_up_users(&cluster);
     let post_ids = create_posts(alice, 0..40);
     let measure_state = |user: TestUser| -> usize {
-        cluster.get_state(user.key.cell).take_checkpoint().map(|chunk| chunk.len()).sum()
+        // The counts that readers may have seen have a bound of their own.
+        let mut state = zimra_social::CellState::from_cell(user.key.cell);
+        cluster
+            .get_state(user.key.cell)
+            .take_checkpoint()
+            .for_each(|it| state.load_chunk(&it).unwrap());
+        state.shown_counts = Default::default();
+        state.take_checkpoint().map(|chunk| chunk.len()).sum()
     };
     let archive_all = || {
         wait_for_archiving(&cluster);

@@ -1,0 +1,103 @@
+//! Commits the counts of posts in a reader's cell before the reader sees them. See [`ShownCounts`].
+//!
+//! Notices commit the counts of cached posts in advance, so a load of cached posts waits for no commit.
+
+use zimra_protocol::api::{Post, PostCounts};
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey};
+use zimra_social::engagement::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts};
+
+use crate::Service;
+
+/// What a read must know of its cell's [`ShownCounts`] from before it reads any post.
+#[derive(Clone, Copy)]
+pub(super) struct CountsRead {
+    cell: CellId,
+    eviction_count: u32,
+    is_unused: bool,
+}
+
+/// Reads may share a fetch only if this is equal, so that the fetch began after their cell's last eviction.
+pub(super) type FetchScope = Option<(CellId, u32)>;
+
+impl CountsRead {
+    pub(super) fn new(cell: CellId, shown: &ShownCounts) -> Self {
+        Self { cell, eviction_count: shown.get_eviction_count(), is_unused: shown.is_unused() }
+    }
+
+    pub(super) fn from_reader(service: &Service, reader: AccountKey) -> Result<Self, Error> {
+        Ok(Self::new(reader.cell, &service.host.read_cell(reader.cell)?.shown_counts))
+    }
+
+    pub(super) fn get_fetch_scope(self) -> FetchScope {
+        (self.eviction_count > 0).then_some((self.cell, self.eviction_count))
+    }
+
+    /// Commits the counts of `bodies`, and replaces those of which the cell has later ones. Each body
+    /// must be from a fetch in this read's scope, or from a copy for which the cell's counts were known.
+    pub(super) async fn commit_counts<'a>(
+        self,
+        service: &Service,
+        bodies: impl IntoIterator<Item = &'a mut Encoded<Post>>,
+    ) -> Result<(), Error> {
+        let has_counts = |body: &Encoded<Post>| PostCounts::from_body(body.as_bytes()).is_some();
+        let bodies =
+            Vec::from_iter(bodies.into_iter().filter(|it| !self.is_unused || has_counts(it)));
+        if bodies.is_empty() {
+            return Ok(());
+        }
+        let posts = bodies.iter().map(|body| {
+            let post = body.decode().ok()?;
+            let (counts, created_at_s) =
+                (post.counts.unwrap_or_default(), get_creation_time_s(&post));
+            Some((
+                service.shared.cipher.decrypt_post(post.post_id)?,
+                DatedCounts { counts, created_at_s },
+            ))
+        });
+        let posts = posts.collect::<Option<_>>().ok_or(ErrorCode::Internal)?;
+        let call = ShowCounts { eviction_count: self.eviction_count, posts };
+        for (body, counts) in bodies.into_iter().zip(service.call_cell(self.cell, call).await?) {
+            if let Some(updated) = counts.update_body(body.as_bytes()) {
+                *body = updated;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn get_creation_time_s(post: &Post) -> u32 {
+    u32::try_from(post.created_at.0 / 1_000_000).unwrap_or(u32::MAX)
+}
+
+/// Returns the outcome of `command`, and proposes it only if it changes the state of `cell`.
+pub(super) async fn show_counts(
+    service: &Service,
+    cell: CellId,
+    command: &ShowCounts,
+) -> Result<Vec<PostCounts>, Error> {
+    let committed: Option<_> = {
+        let shown = &service.host.read_cell(cell)?.shown_counts;
+        let find_committed = |&(post, DatedCounts { counts, created_at_s }): &_| {
+            shown.find_counts(post, || created_at_s).filter(|it| it.version >= counts.version)
+        };
+        command.posts.iter().map(find_committed).collect()
+    };
+    match committed {
+        Some(counts) => Ok(counts),
+        None => service.propose_command(cell, command.clone()).await,
+    }
+}
+
+/// Marks those of `updates` whose posts are cached, so that the cell that commits them keeps them.
+pub(crate) fn mark_cached_posts(
+    service: &Service,
+    author: AccountKey,
+    updates: &mut [CountsUpdate],
+) {
+    let mut cache = service.publishing.cache.borrow_mut();
+    for update in updates {
+        let post = PostKey { author, sequence: update.sequence };
+        update.created_at_s = update.created_at_s.or_else(|| cache.find_creation_time_s(post));
+    }
+}

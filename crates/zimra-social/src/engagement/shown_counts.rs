@@ -1,0 +1,152 @@
+//! [`ShownCounts`]: the counts that the readers of a cell may have seen, so that no holder shows earlier ones.
+//!
+//! Safety argument: a holder reveals only counts that equal their entry, and an entry only rises. A post
+//! without an entry has been shown without counts, unless it is as old as an evicted one. Such a post gets
+//! an entry only from a read of its author's cell that began after the last eviction, whose counts are at
+//! least the evicted ones. Creation times only order the posts, so a wrong clock costs fetches at worst.
+
+use serde::{Deserialize, Serialize};
+use zimra_protocol::api::PostCounts;
+use zimra_protocol::{AccountKey, Error, ErrorCode, PostKey};
+
+use crate::checkpoint::checkpoint_fields;
+use crate::{CellState, Table};
+
+/// An entry adds about 20 bytes to a handoff.
+const MAX_ENTRIES_PER_ACCOUNT: usize = 8;
+/// The capacity of a smaller cell is that of this many accounts.
+const MIN_ACCOUNT_COUNT: u32 = 128;
+/// An eviction removes this fraction of the entries, so that few reads span one.
+const EVICTION_DIVISOR: usize = 8;
+
+/// The counts of a post, with its age.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DatedCounts {
+    /// The `version` is 0 for a post without counts.
+    pub counts: PostCounts,
+    /// The post's creation time, in seconds since the Unix epoch.
+    pub created_at_s: u32,
+}
+
+/// Raises the entries of posts that a reader is about to see. The outcome has their counts in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowCounts {
+    /// The [`ShownCounts::get_eviction_count`] from before the posts were read.
+    pub eviction_count: u32,
+    /// The posts, as they were read.
+    pub posts: Vec<(PostKey, DatedCounts)>,
+}
+
+/// The changed counts of one post, in a notice from its author's cell.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CountsUpdate {
+    /// The number of the post.
+    pub sequence: u32,
+    /// Its counts.
+    pub counts: PostCounts,
+    /// A receiver that has the post in its cache sets this. Other posts get no new entry.
+    pub created_at_s: Option<u32>,
+}
+
+/// The counts that one cell has committed for its readers.
+#[derive(Default)]
+pub struct ShownCounts {
+    entries: Table<PostKey, DatedCounts>,
+    /// The number of evictions, and the highest `created_at_s` that any has removed.
+    evictions: Option<(u32, u32)>,
+}
+
+checkpoint_fields!(ShownCounts { entries, evictions });
+
+impl ShownCounts {
+    /// Returns whether no reader has ever seen a count.
+    #[inline]
+    pub fn is_unused(&self) -> bool {
+        self.evictions.is_none() && self.entries.is_empty()
+    }
+
+    /// Returns how often entries have been evicted.
+    pub fn get_eviction_count(&self) -> u32 {
+        self.evictions.map_or(0, |(eviction_count, _)| eviction_count)
+    }
+
+    /// Returns the latest counts of `post` that a reader may have seen, or `None` if they may have been evicted.
+    #[inline]
+    pub fn find_counts(
+        &self,
+        post: PostKey,
+        get_created_at_s: impl FnOnce() -> u32,
+    ) -> Option<PostCounts> {
+        match self.entries.get(&post) {
+            Some(entry) => Some(entry.counts),
+            None => (self.evictions.is_none_or(|(_, time_s)| get_created_at_s() > time_s))
+                .then(PostCounts::default),
+        }
+    }
+
+    /// Returns whether a notice of `author` with `update` raises an entry.
+    pub fn is_raised_by(&self, author: AccountKey, update: &CountsUpdate) -> bool {
+        self.find_raised_entry(author, update).is_some()
+    }
+
+    fn find_raised_entry(
+        &self,
+        author: AccountKey,
+        update: &CountsUpdate,
+    ) -> Option<(PostKey, DatedCounts)> {
+        let post = PostKey { author, sequence: update.sequence };
+        let created_at_s =
+            self.entries.get(&post).map(|it| it.created_at_s).or(update.created_at_s)?;
+        // A late notice can be older than evicted counts.
+        (self.find_counts(post, || created_at_s)?.version < update.counts.version)
+            .then_some((post, DatedCounts { counts: update.counts, created_at_s }))
+    }
+
+    /// Evicts the oldest posts if a cell of `account_count` accounts has too many.
+    fn limit_entries(&mut self, account_count: u32) {
+        let capacity = account_count.max(MIN_ACCOUNT_COUNT) as usize * MAX_ENTRIES_PER_ACCOUNT;
+        if self.entries.len() <= capacity {
+            return;
+        }
+        let mut posts =
+            Vec::from_iter(self.entries.iter().map(|(key, it)| (it.created_at_s, *key)));
+        let last_index = posts.len() - capacity + capacity / EVICTION_DIVISOR;
+        let (_, &mut (time_s, _), _) = posts.select_nth_unstable(last_index);
+        posts[..=last_index].iter().for_each(|(_, post)| _ = self.entries.remove(post));
+        let (eviction_count, previous_time_s) = self.evictions.unwrap_or_default();
+        self.evictions = Some((eviction_count + 1, previous_time_s.max(time_s)));
+    }
+}
+
+pub(super) fn show_counts(
+    state: &mut CellState,
+    ShowCounts { eviction_count, posts }: ShowCounts,
+) -> Result<Vec<PostCounts>, Error> {
+    let (account_count, shown) = (state.get_account_count(), &mut state.shown_counts);
+    let mut results = Vec::with_capacity(posts.len());
+    let is_evicted = |(post, it): &(PostKey, DatedCounts)| {
+        shown.find_counts(*post, || it.created_at_s).is_none()
+    };
+    if eviction_count != shown.get_eviction_count() && posts.iter().any(is_evicted) {
+        return Err(Error::new(ErrorCode::Unavailable, "counts were evicted during the read"));
+    }
+    for (post, entry) in posts {
+        let counts = shown.find_counts(post, || entry.created_at_s);
+        results.push(counts.filter(|it| it.version >= entry.counts.version).unwrap_or_else(|| {
+            shown.entries.insert(post, entry);
+            entry.counts
+        }));
+    }
+    shown.limit_entries(account_count);
+    Ok(results)
+}
+
+pub(crate) fn apply_updates(state: &mut CellState, author: AccountKey, updates: &[CountsUpdate]) {
+    let (account_count, shown) = (state.get_account_count(), &mut state.shown_counts);
+    for update in updates {
+        if let Some((post, entry)) = shown.find_raised_entry(author, update) {
+            shown.entries.insert(post, entry);
+        }
+    }
+    shown.limit_entries(account_count);
+}
