@@ -42,6 +42,16 @@ Notices alone were wrong for a copy that no notice reaches, because each read re
 | Fetched while the search for its archived counts failed | It is evicted at the next tick of 20 s. Not caching it was rejected: the search also times out under overload, and every load would then add a fetch. |
 | Left on a satellite to which a following cell comes, if warming does not replace it | With 7 faults and 490 likes on the `dev` profile, 7 readers saw 22 lower versions. The cell's committed counts now replace those of the copy. |
 
+## Removed replies
+
+A reply that its parent's author removed still counted. Subtracting it at the removal is wrong too: its own author can delete it before or afterwards, and that arrived as an anonymous -1.
+
+| Option | Verdict |
+|---|---|
+| The reply's cell logs that it no longer counts | A deletion would search the log's archive, which needs two holders. Today it needs one. |
+| The parent's cell keeps the set of removed replies | It grows for good, and a deletion that came first leaves no trace in it. |
+| **The count is the number of live links** | Chosen. A deletion sends its link, and both causes queue the link in the parent's cell. One task turns it into a tombstone, and subtracts only if it was live. Pages no longer fetch deleted replies either. |
+
 ## Parents
 
 A parent inside the reply's body would keep deleted text in another author's cached post. So `expand` is a second request of the terminal, which reads the cache at the

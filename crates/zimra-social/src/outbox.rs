@@ -41,7 +41,9 @@ impl Topic {
             self,
             Self::Messaging(messaging::Topic::Deletion(..))
                 | Self::Publishing(
-                    publishing::Topic::Reply(_) | publishing::Topic::Activity { .. }
+                    publishing::Topic::Reply(_)
+                        | publishing::Topic::DeletedReply(_)
+                        | publishing::Topic::Activity { .. }
                 )
         )
     }

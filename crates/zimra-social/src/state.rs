@@ -75,6 +75,8 @@ pub struct CellState {
     pub reported_files: Table<u64, Vec<zimra_protocol::MediaKey>>,
     /// The counts of posts that the cell's accounts may have seen.
     pub shown_counts: engagement::ShownCounts,
+    /// The reply links that are removed, and that the holder has yet to erase.
+    pub removed_reply_links: Table<publishing::ReplyLink, ()>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -140,6 +142,7 @@ checkpoint_fields!(CellState {
     media_holds,
     reported_files,
     shown_counts,
+    removed_reply_links,
 });
 
 impl CellState {
@@ -171,6 +174,7 @@ impl CellState {
             media_holds: Default::default(),
             reported_files: Table::default(),
             shown_counts: Default::default(),
+            removed_reply_links: Table::default(),
         }
     }
 

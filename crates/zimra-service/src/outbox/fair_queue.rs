@@ -38,8 +38,8 @@ impl Flow {
 
     pub(super) fn from_topic(topic: Topic) -> Self {
         use publishing::Topic::{
-            Activity, Block, BlockQuery, Counts, FollowerCount, FollowerCountQuery, Head,
-            MissedHead, Reply,
+            Activity, Block, BlockQuery, Counts, DeletedReply, FollowerCount, FollowerCountQuery,
+            Head, MissedHead, Reply,
         };
         match topic {
             Topic::Messaging(topic) => match topic.get_conversation() {
@@ -54,7 +54,9 @@ impl Flow {
                 FollowerCount { author: account } | Block { target: account, .. },
             ) => Self::Relations(account),
             Topic::Publishing(Activity { .. }) => Self::Activity,
-            Topic::Publishing(Reply(link)) => Self::Relations(link.parent.author),
+            Topic::Publishing(Reply(link) | DeletedReply(link)) => {
+                Self::Relations(link.parent.author)
+            }
             Topic::Publishing(BlockQuery { .. } | FollowerCountQuery { .. })
             | Topic::Recovery(_) => Self::Recovery,
         }

@@ -99,7 +99,7 @@ pub(crate) async fn list_likes(
     let Page { items, next_cursor } =
         read_newest_records(service, (stream, CursorKind::Likes), query).await?;
     let changes = items.iter().filter_map(|(_, record)| {
-        let Contribution { post, kind, is_added } = Contribution::from_record(record)?;
+        let Contribution { post, kind, is_added, .. } = Contribution::from_record(record)?;
         let (post_id, created_at) = (service.shared.cipher.encrypt_post(post), record.created_at);
         (kind == CountKind::Likes).then_some(LikeChange { post_id, is_liked: is_added, created_at })
     });

@@ -24,6 +24,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     for effect in [
         Effect::ExpansionPending,
         Effect::ReplyLinkPending,
+        Effect::ReplyRemovalPending,
         Effect::ErasurePending,
         Effect::PromotionPending,
         Effect::RoundPending,
@@ -56,6 +57,7 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
     service.host.peek_cell(cell).is_some_and(|state| match effect {
         Effect::ExpansionPending => !state.publishing.pending_expansions.is_empty(),
         Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
+        Effect::ReplyRemovalPending => !state.removed_reply_links.is_empty(),
         Effect::RoundPending => state.engagement.has_pending_round(),
         Effect::CountsIncomplete => !state.engagement.incomplete_counts.is_empty(),
         Effect::MentionsPending => !state.engagement.pending_mentions.is_empty(),
@@ -70,6 +72,7 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
         let result = match effect {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
+            Effect::ReplyRemovalPending => super::reply_removal::erase_links(&service, cell).await,
             Effect::RoundPending => engagement_tasks::run_round(&service, cell).await,
             Effect::CountsIncomplete => engagement_tasks::complete_counts(&service, cell).await,
             Effect::MentionsPending => engagement_tasks::resolve_mentions(&service, cell).await,

@@ -228,7 +228,8 @@ async fn prepare_deletion(service: &Service, post: PostKey) -> Result<(Command, 
     let content = PostContent::from_record(&record);
     let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
     delete_attachments(service, &attachments).await?;
-    let command = content.map_or(Command::NoOperation, |it| build_deletion(post, it));
+    let command =
+        content.map_or(Command::NoOperation, |it| build_deletion((post, record.created_at), it));
     Ok((command, !attachments.is_empty()))
 }
 

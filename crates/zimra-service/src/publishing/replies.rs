@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Page, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostKey};
-use zimra_social::publishing::ReplyLink;
+use zimra_social::publishing::{ReplyLink, list_removed_replies};
 use zimra_social::streams::StreamKey;
 
 use super::fetch::{commit_heads, fetch_posts, list_heads};
@@ -74,8 +74,11 @@ pub(super) async fn read_reply_links(
     let skipped_count = start.map_or(0, |start| u64::from(start.skipped_count));
     let sequences = skipped_count + 1..=skipped_count + check_limit(count)? as u64;
     let total_count = service.restore_reply_list(parent).await? as u32;
+    // A link that leaves the queue before the read is a tombstone.
+    let removed = list_removed_replies(&*service.host.read_cell(parent.author.cell)?, parent);
     let records = service.read_records(StreamKey::Replies(parent), sequences).await?;
-    let replies = Vec::from_iter(records.iter().map(|(_, record)| ReplyLink::decode_reply(record)));
+    let replies = records.iter().map(|(_, record)| ReplyLink::decode_reply(record));
+    let replies = Vec::from_iter(replies.map(|reply| reply.filter(|it| !removed.contains(it))));
     // Nobody sees the replies of an account that the post's author blocks.
     let replies = omit_blocked(service, parent.author, replies, |it| it.is_blocking).await?;
     Ok(ReplyLinks { replies, total_count, recovery_count })

@@ -1,13 +1,15 @@
-//! Lets a post's author remove a reply from its list.
+//! Lets a post's author remove a reply from its list, and erases the links of removed and deleted replies.
 
+use futures::future::join_all;
 use zimra_protocol::api::Response;
-use zimra_protocol::{Error, ErrorCode, PostId, PostKey, Timestamp};
-use zimra_social::publishing::{RemoveReplyLink, ReplyLink};
+use zimra_protocol::{CellId, Error, ErrorCode, PostId, PostKey, Timestamp};
+use zimra_social::publishing::{AppendReplyLink, EraseReplyLink, RemoveReplyLink, ReplyLink};
 use zimra_social::streams::StreamKey;
 
 use super::posts::decrypt_post;
 use crate::Service;
 use crate::records::KeyLookup;
+use crate::steps::STEP_ITEM_COUNT;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
 /// Asks for the time at which a post of the called cell was created, even if it is deleted or hidden.
@@ -67,11 +69,27 @@ impl<'a> WriteOperation<'a> for ReplyRemoval {
             super::notices::append_reply_link(service, link).await?;
         }
         match service.look_up_key(StreamKey::Replies(parent), &link.to_record()).await? {
-            KeyLookup::Found(sequence, _) => service
-                .propose_write(&id, RemoveReplyLink(parent, sequence))
-                .await
-                .map(|_| Response::Done),
+            KeyLookup::Found(..) => {
+                service.propose_write(&id, RemoveReplyLink(link)).await.map(|_| Response::Done)
+            }
             KeyLookup::AbsentThrough(_) => Err(create_error()),
         }
     }
+}
+
+/// Makes one attempt for each of the first queued removals of `cell`.
+pub(super) async fn erase_links(service: &Service, cell: CellId) -> Result<(), Error> {
+    let links = Vec::from_iter(
+        (service.host.read_cell(cell)?.removed_reply_links.iter())
+            .map(|(&link, ())| link)
+            .take(STEP_ITEM_COUNT),
+    );
+    let attempts = links.into_iter().map(async |link| {
+        // The notice of a deletion can overtake that of its reply.
+        let stream = StreamKey::Replies(link.parent);
+        let stored = service.append_record(stream, link.to_record(), None, AppendReplyLink).await?;
+        let sequence = stored.record.get_payload().map(|_| stored.sequence);
+        service.propose_command(cell, EraseReplyLink { link, sequence }).await
+    });
+    join_all(attempts).await.into_iter().collect()
 }

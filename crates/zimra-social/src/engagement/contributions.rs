@@ -8,7 +8,7 @@ use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, PostKey, Timestamp, codec};
 
 use super::{Activity, Subject, mentions, record_activity, start_task};
-use crate::publishing::{Effect, PostContent};
+use crate::publishing::{Effect, PostContent, ReplyLink, Topic, publish_topic};
 use crate::streams::{Body, Record, StreamKey};
 use crate::{CellState, Effects};
 
@@ -30,6 +30,8 @@ pub struct Contribution {
     pub kind: CountKind,
     /// Whether it rose.
     pub is_added: bool,
+    /// The number and creation time of a reply, which identify its link.
+    pub reply: Option<(u32, Timestamp)>,
 }
 
 impl Contribution {
@@ -39,10 +41,45 @@ impl Contribution {
     }
 
     /// Returns the change that the creation or deletion of a post with `content` makes.
-    pub(crate) fn from_content(content: PostContent<'_>, is_added: bool) -> Option<Self> {
-        let reply = content.reply_to.map(|post| (post, CountKind::Replies));
-        let (post, kind) = reply.or_else(|| Some((content.get_original()?, CountKind::Reposts)))?;
-        Some(Self { post, kind, is_added })
+    pub(crate) fn from_content(
+        (post, created_at): (PostKey, Timestamp),
+        content: PostContent<'_>,
+        is_added: bool,
+    ) -> Option<Self> {
+        let reply = content.reply_to.map(|_| (post.sequence, created_at));
+        let kind = if reply.is_some() { CountKind::Replies } else { CountKind::Reposts };
+        Some(Self {
+            post: content.reply_to.or_else(|| content.get_original())?,
+            kind,
+            is_added,
+            reply,
+        })
+    }
+
+    /// Changes its count by `count_change`. A reply of `author` only leaves its count, by the removal of its link.
+    fn publish_change(
+        self,
+        state: &mut CellState,
+        author: AccountKey,
+        count_change: i32,
+        effects: &mut Effects,
+    ) {
+        match self.reply {
+            Some((sequence, created_at)) => {
+                let link = ReplyLink {
+                    parent: self.post,
+                    reply: PostKey { author, sequence },
+                    created_at,
+                };
+                publish_topic(state, Topic::DeletedReply(link), 0);
+            }
+            None => record_activity(
+                state,
+                self.get_target(),
+                Activity { count_change, ..Activity::default() },
+                effects,
+            ),
+        }
     }
 
     fn get_target(self) -> (AccountKey, Subject) {
@@ -123,7 +160,8 @@ pub(super) fn set_liked(
     if previous_state.unwrap_or(false) != is_liked {
         // Only the first like notifies, so that toggling it annoys nobody.
         let notification = previous_state.is_none().then(|| Activity::from_actor(liker, now));
-        let contribution = Contribution { post, kind: CountKind::Likes, is_added: is_liked };
+        let contribution =
+            Contribution { post, kind: CountKind::Likes, is_added: is_liked, reply: None };
         let activity = Activity {
             count_change: if is_liked { 1 } else { -1 },
             ..notification.unwrap_or_default()
@@ -151,8 +189,10 @@ pub(crate) fn record_post(
     content: PostContent<'_>,
     effects: &mut Effects,
 ) {
-    let (notification, contribution) =
-        (Activity::from_actor(post.author, created_at), Contribution::from_content(content, true));
+    let (notification, contribution) = (
+        Activity::from_actor(post.author, created_at),
+        Contribution::from_content((post, created_at), content, true),
+    );
     if let Some(contribution) = contribution {
         log_contribution(state, (post.author, None, created_at), contribution);
         let author = contribution.post.author;
@@ -164,8 +204,7 @@ pub(crate) fn record_post(
             }
             // A repost with a text is shown like a mention.
             _ => {
-                let change = Activity { count_change: 1, ..Activity::default() };
-                record_activity(state, contribution.get_target(), change, effects);
+                contribution.publish_change(state, post.author, 1, effects);
                 (Subject::Mention(post), notification)
             }
         };
@@ -184,9 +223,11 @@ pub(crate) fn record_post_deletion(
 ) {
     // The retraction of a deleted account covers all of its posts.
     if state.accounts.require_account(author.index).is_ok() {
-        log_contribution(state, (author, None, Timestamp(0)), contribution);
-        let activity = Activity { count_change: -1, ..Activity::default() };
-        record_activity(state, contribution.get_target(), activity, effects);
+        // The removal of a link can be repeated, so a retraction need not undo it.
+        if contribution.reply.is_none() {
+            log_contribution(state, (author, None, Timestamp(0)), contribution);
+        }
+        contribution.publish_change(state, author, -1, effects);
     }
 }
 
@@ -213,12 +254,12 @@ pub(super) fn retract_contributions(
         0 => state.engagement.retractions.remove(&index),
         next => state.engagement.retractions.insert(index, next),
     };
-    let stream = StreamKey::Contributions(AccountKey { cell: state.cell, index });
+    let author = AccountKey { cell: state.cell, index };
+    let stream = StreamKey::Contributions(author);
     for (sequence, contribution) in records.into_iter().rev() {
         let Some(contribution) = contribution else { continue };
         state.streams.delete_record(stream, sequence);
         let count_change = if contribution.is_added { -1 } else { 1 };
-        let activity = Activity { count_change, ..Activity::default() };
-        record_activity(state, contribution.get_target(), activity, effects);
+        contribution.publish_change(state, author, count_change, effects);
     }
 }

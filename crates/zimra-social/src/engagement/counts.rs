@@ -119,10 +119,16 @@ pub fn get_partial_counts(state: &CellState, post: PostKey) -> StoredCounts {
     entry.map(|it| it.counts).unwrap_or_default().with_links(link_count)
 }
 
-/// Records that the reply list of the local `post` has grown. The list may leave the cell before its entry.
-pub(crate) fn record_link(state: &mut CellState, post: PostKey, effects: &mut Effects) {
+/// Records that the reply list of the local `post` has grown, with a `change` of 0, or lost a link, with -1.
+/// The list may leave the cell before its entry.
+pub(crate) fn record_link(
+    state: &mut CellState,
+    post: PostKey,
+    change: i32,
+    effects: &mut Effects,
+) {
     if state.clock.get_rules() >= Rules::V0_6 {
-        change_count(state, post, (CountKind::Replies, 0), effects);
+        change_count(state, post, (CountKind::Replies, change), effects);
     }
 }
 

@@ -21,7 +21,7 @@ mod recounts;
 mod reply_removal;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, Error};
+use zimra_protocol::{AccountKey, CellId, Error};
 
 pub use author::Author;
 pub use blocks::{BlockNotice, Blocks, SetBlocked};
@@ -48,14 +48,14 @@ pub(crate) use reconciliation::{
 };
 pub use recounts::{PostRecount, RecountPosts};
 pub(crate) use recounts::{recount_posts, start_post_recount};
-pub use reply_removal::RemoveReplyLink;
+pub use reply_removal::{EraseReplyLink, RemoveReplyLink, list_removed_replies};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::streams::AppendOutcome;
 use crate::{CellState, DenseTable, Table, define_requests};
 use feed::FormerEntries;
-use notices::publish_topic;
+pub(crate) use notices::publish_topic;
 
 /// The publishing state of one cell. Tables by account index end at the last account that wrote.
 #[derive(Default)]
@@ -104,7 +104,7 @@ impl Publishing {
     }
 
     /// Lists the cells in which the local account `index` has followers.
-    pub fn list_follower_cells(&self, index: u32) -> Vec<zimra_protocol::CellId> {
+    pub fn list_follower_cells(&self, index: u32) -> Vec<CellId> {
         self.authors.get(index).map(Author::list_follower_cells).unwrap_or_default()
     }
 
@@ -150,6 +150,7 @@ define_requests! {
         DeleteCountedPost -> (),
         FollowWithBackfill -> (),
         RemoveReplyLink -> (),
+        EraseReplyLink -> (),
     }
 }
 
@@ -160,6 +161,8 @@ pub enum Effect {
     ExpansionPending,
     /// `pending_reply_links` has a new link.
     ReplyLinkPending,
+    /// `removed_reply_links` has a new link.
+    ReplyRemovalPending,
     /// The cell's [`crate::accounts::Erasures`] have a new account or conversation.
     ErasurePending,
     /// The cell's [`crate::messaging::Succession`] has a new group.
@@ -214,8 +217,13 @@ pub(crate) fn apply_command(
             }
             Outcome::DeleteCountedPost(())
         }
-        Command::RemoveReplyLink(command) => {
-            Outcome::RemoveReplyLink(reply_removal::remove_link(state, &command)?)
+        Command::RemoveReplyLink(RemoveReplyLink(link)) => {
+            reply_removal::queue_removal(state, link, effects);
+            Outcome::RemoveReplyLink(())
+        }
+        Command::EraseReplyLink(command) => {
+            reply_removal::erase_link(state, command, effects);
+            Outcome::EraseReplyLink(())
         }
         Command::FinishReplyLink(FinishReplyLink(link)) => {
             state.publishing.pending_reply_links.remove(&link);

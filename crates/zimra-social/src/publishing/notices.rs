@@ -33,6 +33,8 @@ pub enum Topic {
     Activity { destination: CellId },
     /// The counts of a local author's posts, for all follower cells. A version is that of the first change.
     Counts { author_index: u32 },
+    /// A local reply that is deleted, for the cell of its parent.
+    DeletedReply(ReplyLink),
 }
 
 impl Topic {
@@ -44,7 +46,7 @@ impl Topic {
     }
 }
 
-pub(super) fn publish_topic(state: &mut CellState, topic: Topic, version: u64) {
+pub(crate) fn publish_topic(state: &mut CellState, topic: Topic, version: u64) {
     state.outbox.publish_topic(crate::outbox::Topic::Publishing(topic), version);
 }
 
@@ -65,6 +67,8 @@ pub enum Notice {
     Activity(CellId, ActivityBatch),
     /// The counts of an author's posts.
     Counts(AccountKey, Vec<CountsUpdate>),
+    /// A deleted reply to a post of the cell.
+    DeletedReply(ReplyLink),
 }
 
 /// Returns the notice that covers the versions of `topic` from `first_version` on, and the cells
@@ -103,6 +107,7 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
             (Notice::Counts(to_key(author_index), counts), cells)
         }
         Topic::Reply(link) => (Notice::Reply(link), vec![link.parent.author.cell]),
+        Topic::DeletedReply(link) => (Notice::DeletedReply(link), vec![link.parent.author.cell]),
         Topic::FollowerCountQuery { author_index, destination } => (
             Notice::Query(Topic::FollowerCount { author: to_key(author_index) }),
             vec![destination],
@@ -122,6 +127,7 @@ pub(crate) fn apply_notices(state: &mut CellState, notices: Vec<Notice>, effects
             Notice::FollowerCount(count) => follows::record_follower_count(state, count),
             Notice::Block(notice) => blocks::record_block(state, notice, effects),
             Notice::Reply(link) => posts::record_reply_link(state, link, effects),
+            Notice::DeletedReply(link) => super::reply_removal::queue_removal(state, link, effects),
             Notice::Activity(source, batch) => {
                 engagement::apply_batch(state, source, batch, effects)
             }

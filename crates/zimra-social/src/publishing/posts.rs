@@ -79,11 +79,11 @@ pub struct DeletePost(pub PostKey);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteCountedPost(pub PostKey, pub Contribution);
 
-/// Returns the command that deletes `post`, whose live record has `content`.
-pub fn build_deletion(post: PostKey, content: PostContent<'_>) -> crate::Command {
-    match Contribution::from_content(content, false) {
-        Some(contribution) => DeleteCountedPost(post, contribution).into(),
-        None => DeletePost(post).into(),
+/// Returns the command that deletes `post`, given with its creation time, whose live record has `content`.
+pub fn build_deletion(post: (PostKey, Timestamp), content: PostContent<'_>) -> crate::Command {
+    match Contribution::from_content(post, content, false) {
+        Some(contribution) => DeleteCountedPost(post.0, contribution).into(),
+        None => DeletePost(post.0).into(),
     }
 }
 
@@ -231,7 +231,7 @@ pub(super) fn append_reply_link(
     let stream = append.stream;
     let outcome = state.streams.append_record(append, Ok(()), state.clock)?;
     if let (AppendOutcome::Appended(_), StreamKey::Replies(parent)) = (&outcome, stream) {
-        engagement::record_link(state, parent, effects);
+        engagement::record_link(state, parent, 0, effects);
     }
     Ok(outcome)
 }

@@ -309,6 +309,44 @@ fn reply_counts_after_its_list_has_left_the_cell() {
 }
 
 #[test]
+fn reply_leaves_its_count_once_for_a_removal_and_a_deletion_in_any_order() {
+    for (is_removed_first, is_account_deleted, is_archived) in
+        (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0))
+    {
+        let cluster = TestCluster::new();
+        let [alice, bob, carol] = sign_up_users(&cluster);
+        let post_id = create_post(alice, "post");
+        let [reply_id, _] =
+            [bob, carol].map(|it| create_reply(it, "reply", Some(post_id)).unwrap());
+        if is_archived {
+            wait_for_tail(
+                alice,
+                StreamKey::Replies(zimra_protocol::PostKey { author: alice.key, sequence: 1 }),
+            );
+        }
+        let remove = || {
+            alice.execute(PostRequest::RemoveReply { post_id, reply_id }).unwrap();
+            assert_eq!(load_replies(alice, post_id).len(), 1);
+        };
+        let delete = || match is_account_deleted {
+            true => bob.delete_account(PASSWORD).unwrap(),
+            false => delete_post(bob, reply_id).unwrap(),
+        };
+        let steps: [&dyn Fn(); 3] = if is_removed_first {
+            [&remove, &delete, &remove]
+        } else {
+            [&delete, &remove, &remove]
+        };
+        for step in steps {
+            step();
+            cluster.move_lease(alice.key.cell);
+            wait_for_archiving(&cluster);
+            assert_eq!(get_counts(carol, post_id), [0, 0, 1]);
+        }
+    }
+}
+
+#[test]
 fn deleted_account_leaves_all_counts_and_notifications() {
     let cluster = TestCluster::new();
     let [alice, bob, carol] = sign_up_users(&cluster);
