@@ -27,8 +27,19 @@ I planned 404. But an account could then block its target first, and the target 
 
 ## New members
 
-Only an account's own cell knows its suspension and its setting, so a new conversation or addition now costs one more round trip to the members' cells. I did not measure that. It skips an unreachable cell,
-because a group must not wait for one.
+Only an account's own cell knows its suspension and its setting, so a new conversation or addition now costs one more round trip to the members' cells. I did not measure that.
+
+A group must not wait for an unreachable cell, so that check was skipped at first, and a suspended, deleted or unwilling account became a member.
+
+| While the account's cell is unreachable | Verdict |
+|---|---|
+| Refuse with 503 | One cell would stop the creation of every group with one of its accounts, which 0.5.0 accepts. Chosen for a direct conversation, whose reply needs that cell anyway. |
+| Keep suspensions in the directory | It lacks the follows that the setting needs. |
+| The account's cell rejects the notice | Its reads and sends reach the group without a notice, and the group would count it as an admin. |
+| **The group records the addition, and keeps the account out of its members until its cell answers** | Chosen. Every rule that reads the members excludes it without a new test. |
+
+Others see the record and the list entry meanwhile, and no design avoids that. The group's cell has the same inputs whether or not the unreachable cell suspended the account just before the outage. It must acknowledge
+the addition of an account in good standing, whose adder then reads it back (P3). So it does the same for the other, and only the effect can wait.
 
 ## Pushes
 

@@ -125,12 +125,14 @@ fn apply_once(
 /// Replay fixes this list for existing commands.
 fn omits_success(command: &Command) -> bool {
     use messaging::Command::{
-        CreateGroup, RefuseConversation, RequireAdmin, RequireMessage, SetPositions,
+        CreateGroup, CreateUnconfirmedGroup, RefuseConversation, RequireAdmin, RequireMessage,
+        SetPositions,
     };
     matches!(
         command,
         Command::Messaging(
             CreateGroup(_)
+                | CreateUnconfirmedGroup(_)
                 | RequireMessage(_)
                 | RefuseConversation(_)
                 | RequireAdmin(_)

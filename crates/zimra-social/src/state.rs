@@ -82,7 +82,9 @@ pub struct CellState {
 // Sections are numbered in this order, so a new one must come last.
 checkpoint_fields!(CellState {
     accounts,
-    messaging.conversations,
+    messaging.conversations.groups,
+    messaging.conversations.former_members,
+    messaging.conversations.deletion_counts,
     messaging.inboxes.inboxes,
     publishing,
     streams.tails,
@@ -143,6 +145,7 @@ checkpoint_fields!(CellState {
     reported_files,
     shown_counts,
     removed_reply_links,
+    messaging.conversations.unconfirmed_members,
 });
 
 impl CellState {

@@ -1,29 +1,22 @@
 //! Asks the cells of new members whether they may be added.
 //!
-//! An unreachable cell must not stop other cells' conversations, so its accounts count as admitted. The
-//! conversation is then a request, a deleted account leaves it, and a suspended one is passed over as an admin.
+//! An unreachable cell must not stop other cells' groups. So its accounts are added without effect, and the
+//! holder of the group's cell asks again until it has an answer.
 
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::ContactPolicy;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode};
-use zimra_social::messaging::{NewConversation, RefuseConversation};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
+use zimra_social::messaging::{Admission, ConfirmMember, NewConversation, RefuseConversation};
 
+use super::promotions::admit_change;
 use crate::Service;
+use crate::steps::STEP_ITEM_COUNT;
 use crate::writes::WriteId;
 
 /// Asks whether an account may add those of the called cell with these indexes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetAdmissions(AccountKey, Vec<u32>);
-
-/// Whether one account may add another.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Admission {
-    Admitted,
-    /// It accepts only the accounts that it follows.
-    Restricted,
-    /// It is suspended or deleted.
-    Hidden,
-}
 
 pub(super) fn get_admissions(
     service: &Service,
@@ -45,36 +38,57 @@ pub(super) fn get_admissions(
     Ok(indexes.iter().map(decide_admission).collect())
 }
 
-/// Returns the admissions of those of `members` whose cells answer.
+/// Returns the admission of each of `members`, or `None` if its cell does not answer.
 pub(super) async fn read_admissions(
     service: &Service,
     actor: AccountKey,
     members: &[AccountKey],
-) -> Result<Vec<Admission>, Error> {
+) -> Result<Vec<Option<Admission>>, Error> {
     let indexes = members.iter().map(|member| (member.cell, member.index));
-    let replies = service.call_reachable_cells(indexes, |it| GetAdmissions(actor, it)).await?;
-    Ok(replies.into_iter().flatten().collect())
+    service.call_reachable_cells(indexes, |it| GetAdmissions(actor, it)).await
 }
 
 /// Stores and returns the refusal of the write `id`, if one of `members` may not be in `target`.
+/// Otherwise returns those whose cells do not answer.
 pub(super) async fn admit_conversation(
     service: &Service,
     id: &WriteId,
     caller: AccountKey,
     members: &[AccountKey],
     target: NewConversation,
-) -> Result<(), Error> {
+) -> Result<Vec<AccountKey>, Error> {
     let admissions = read_admissions(service, caller, members).await?;
-    let code = if admissions.contains(&Admission::Restricted) {
-        ErrorCode::Blocked
-    } else if admissions.contains(&Admission::Hidden) && matches!(target, NewConversation::Group(_))
-    {
-        ErrorCode::NotFound
+    let is_group = matches!(target, NewConversation::Group(_));
+    let code = if admissions.contains(&Some(Admission::Restricted)) {
+        Some(ErrorCode::Blocked)
     } else {
-        return Ok(());
+        (is_group && admissions.contains(&Some(Admission::Hidden))).then_some(ErrorCode::NotFound)
     };
-    service
-        .propose_write(id, RefuseConversation { index: caller.index, target, code })
-        .await
-        .map(drop)
+    if let Some(code) = code {
+        service.propose_write(id, RefuseConversation { index: caller.index, target, code }).await?;
+    }
+    Ok(members.iter().zip(admissions).filter(|it| it.1.is_none()).map(|it| *it.0).collect())
+}
+
+/// Makes one attempt for each unconfirmed member of the groups of `cell`. A failure holds back no other.
+pub(crate) async fn confirm_members(service: &Service, cell: CellId) -> Result<(), Error> {
+    let changes = Vec::from_iter(
+        service.host.read_cell(cell)?.messaging.conversations.list_unconfirmed_changes(),
+    );
+    let attempts = stream::iter(changes).map(|change| confirm_member(service, change));
+    attempts.buffer_unordered(STEP_ITEM_COUNT).fold(Ok(()), async |all, one| all.and(one)).await
+}
+
+async fn confirm_member(
+    service: &Service,
+    (conversation, account, adder): (ConversationKey, AccountKey, AccountKey),
+) -> Result<(), Error> {
+    let admission = read_admissions(service, adder, &[account]).await?.pop().flatten();
+    let admission = admission.ok_or(ErrorCode::Unavailable)?;
+    if admission != Admission::Admitted {
+        admit_change(service, conversation).await?;
+    }
+    let now = service.host.get_time().wall;
+    let command = ConfirmMember { conversation, account, adder, admission, now };
+    service.propose_command(conversation.get_home_cell(), command).await
 }

@@ -10,8 +10,8 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::accounts::AccountLimit;
 use zimra_social::messaging::{
-    Barrier, CreateGroup, MarkRead, NewConversation, OpenDirect, ReadState, Row, Summary,
-    build_status_finder, check_member_count, is_live_message, locate_group,
+    Barrier, CreateGroup, CreateUnconfirmedGroup, MarkRead, NewConversation, OpenDirect, ReadState,
+    Row, Summary, build_status_finder, check_member_count, is_live_message, locate_group,
 };
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::streams::ResultKind;
@@ -85,14 +85,15 @@ impl<'a> WriteOperation<'a> for ConversationCreation {
                 let was_open = is_open()?;
                 if !was_open {
                     take_conversation_token(service, caller, is_open).await?;
-                    admit_conversation(
-                        service,
-                        &id,
-                        caller,
-                        &[peer],
-                        NewConversation::Direct(peer),
-                    )
-                    .await?;
+                    let target = NewConversation::Direct(peer);
+                    // The reply needs the peer's cell too, so nothing is gained by going on without it.
+                    if !admit_conversation(service, &id, caller, &[peer], target).await?.is_empty()
+                    {
+                        return Err(Error::new(
+                            ErrorCode::Unavailable,
+                            "the cell of the peer is unreachable",
+                        ));
+                    }
                 }
                 let write = service.propose_write(&id, OpenDirect { index, peer, now });
                 if was_open {
@@ -103,17 +104,18 @@ impl<'a> WriteOperation<'a> for ConversationCreation {
                 write.await?;
                 conversation
             }
-            Self::Group { members, title } => {
+            Self::Group { mut members, title } => {
                 let write = id.get_fingerprint().ok_or(ErrorCode::Internal)?;
                 let locate = || locate_group(&*service.host.read_cell(cell)?, index, write);
                 let (group, is_repeat) = locate()?;
+                let mut unconfirmed = Vec::new();
                 if !is_repeat {
                     normalize_name("title", &title)?;
                     check_wait(service, group)?;
                     let cells = members.iter().map(|member| member.cell);
                     check_backlog(service, cell, DeliveryClass::Interactive, Some(group), cells)?;
                     take_conversation_token(service, caller, || Ok(locate()?.1)).await?;
-                    admit_conversation(
+                    unconfirmed = admit_conversation(
                         service,
                         &id,
                         caller,
@@ -122,9 +124,15 @@ impl<'a> WriteOperation<'a> for ConversationCreation {
                     )
                     .await?;
                 }
-                let command = CreateGroup { index, members, title, write, now };
+                members.retain(|it| !unconfirmed.contains(it));
+                let command = CreateUnconfirmedGroup(
+                    CreateGroup { index, members, title, write, now },
+                    unconfirmed,
+                );
                 let outcome = service.propose_write(&id, command).await?;
-                require_output(<CreateGroup as TypedRequest<Command, _>>::extract_output(outcome))?
+                require_output(
+                    <CreateUnconfirmedGroup as TypedRequest<Command, _>>::extract_output(outcome),
+                )?
             }
         };
         finish_creation(Membership { service, caller, conversation }).await

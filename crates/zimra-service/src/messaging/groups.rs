@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Response, Role};
 use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
-use zimra_social::messaging::{ChangeGroup, GroupChange};
+use zimra_social::messaging::{Admission, ChangeGroup, GroupChange};
 
-use super::admission::{Admission, read_admissions};
+use super::admission::read_admissions;
 use super::conversations::read_conversation;
 use super::intents::resolve_own_sends;
 use super::invites::{FindInvite, read_invite};
@@ -55,10 +55,11 @@ impl<'a> ChangeRequest<'a> {
                 .read_cell(caller.cell)?
                 .publishing
                 .is_blocked_between(caller.index, account);
-            match read_admissions(service, caller, &[account]).await?.pop() {
+            match read_admissions(service, caller, &[account]).await?.pop().flatten() {
                 Some(Admission::Restricted) => is_blocked = true,
                 Some(Admission::Hidden) => change = GroupChange::AddHiddenMember(account, role),
-                Some(Admission::Admitted) | None => {}
+                Some(Admission::Admitted) => {}
+                None => change = GroupChange::AddUnconfirmedMember(account, role),
             }
         }
         let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);
@@ -137,7 +138,9 @@ pub(super) async fn commit_change(
     }
     // The call may be older than a block. If that involves an account of this cell, the command sees it.
     let recipients = match *change {
-        GroupChange::AddMember(account, _) if ![actor.cell, account.cell].contains(&cell) => {
+        GroupChange::AddMember(account, _) | GroupChange::AddUnconfirmedMember(account, _)
+            if ![actor.cell, account.cell].contains(&cell) =>
+        {
             vec![account]
         }
         GroupChange::SetInvite(_) => {

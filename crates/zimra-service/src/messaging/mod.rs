@@ -52,6 +52,7 @@ use zimra_social::messaging::{
 };
 use zimra_social::publishing::CloseDirect;
 
+pub(crate) use admission::confirm_members;
 pub use events::StreamRequest;
 pub(crate) use events::stream_events;
 pub(crate) use intents::handle_lease_acquired;
@@ -69,7 +70,7 @@ use crate::Service;
 use crate::accounts::admit_read;
 use crate::calls::define_cell_calls;
 use crate::writes::{Caller, execute_write};
-use admission::{Admission, GetAdmissions};
+use admission::GetAdmissions;
 pub(crate) use annotations::erase_edited_messages;
 use annotations::{
     Annotation, AnnotationWrite, StoreAnnotation, StoredAnnotation, repeat_while_outdated,
@@ -88,6 +89,7 @@ use positions::PositionsUpdate;
 pub(crate) use recounts::are_senders_blocked;
 use recounts::{BuildRecount, ListSenders};
 use views::{ReportedView, commit_view};
+use zimra_social::messaging::Admission;
 
 #[derive(Default)]
 pub(crate) struct WorkerState {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, MessageRange, Role};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
     Progress, SetPreview, Summary, create_not_found_error, is_live_message,
 };
@@ -205,9 +205,12 @@ pub(super) async fn read_local_pages(
         for &PageQuery { conversation, range, limit, includes_members, context, .. } in
             &call.queries
         {
-            let Ok(report) = ReportedView::from_state(&state, conversation, call.reader) else {
-                pages.push(None);
-                continue;
+            let report = match ReportedView::from_state(&state, conversation, call.reader) {
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    pages.push(None);
+                    continue;
+                }
+                result => result?,
             };
             let (page_ranges, has_more) = report.view.select_page(range, limit as u64);
             if let Some(last) = page_ranges.last().filter(|_| context == Context::Annotations) {

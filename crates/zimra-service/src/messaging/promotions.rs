@@ -19,13 +19,20 @@ pub(crate) async fn promote_members(service: &Service, cell: CellId) -> Result<(
     attempts.buffer_unordered(STEP_ITEM_COUNT).fold(Ok(()), async |all, one| all.and(one)).await
 }
 
-/// A promotion updates the inbox of every member, so it shares the rate of erasures.
 async fn promote_member(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
-    let cell = conversation.get_home_cell();
-    let inbox_count =
-        service.host.read_cell(cell)?.messaging.conversations.count_participants(conversation);
-    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
-    admit_updates(service, conversation, inbox_count, deadline).await?;
+    admit_change(service, conversation).await?;
     let command = PromoteMember { conversation, now: service.host.get_time().wall };
-    service.propose_command(cell, command).await
+    service.propose_command(conversation.get_home_cell(), command).await
+}
+
+/// A change that no user requests updates the inbox of every member, so it shares the rate of erasures.
+pub(super) async fn admit_change(service: &Service, group: ConversationKey) -> Result<(), Error> {
+    let inbox_count = service
+        .host
+        .read_cell(group.get_home_cell())?
+        .messaging
+        .conversations
+        .count_participants(group);
+    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
+    admit_updates(service, group, inbox_count, deadline).await
 }

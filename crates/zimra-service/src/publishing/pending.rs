@@ -1,5 +1,5 @@
 //! Completes the work that a notice leaves in its cell: expansions to many followers, and reply
-//! links that need an archive check. It also runs the erasure of deleted accounts, promotions in groups,
+//! links that need an archive check. It also runs the erasure of deleted accounts, promotions and confirmations in groups,
 //! and the [`engagement_tasks`]. The work is replicated and idempotent, so each holder simply starts it again.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use zimra_social::{CellState, Command, Outcome, TypedRequest};
 use super::engagement_tasks;
 use super::notices::append_reply_link;
 use crate::accounts::erase_accounts;
-use crate::messaging::promote_members;
+use crate::messaging::{confirm_members, promote_members};
 use crate::steps::{Pacer, STEP_ITEM_COUNT, run_jobs};
 use crate::{RETRY_DELAY, Service};
 
@@ -27,6 +27,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
         Effect::ReplyRemovalPending,
         Effect::ErasurePending,
         Effect::PromotionPending,
+        Effect::ConfirmationPending,
         Effect::RoundPending,
         Effect::CountsIncomplete,
         Effect::MentionsPending,
@@ -62,6 +63,9 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
         Effect::CountsIncomplete => !state.engagement.incomplete_counts.is_empty(),
         Effect::MentionsPending => !state.engagement.pending_mentions.is_empty(),
         Effect::RetractionPending => !state.engagement.retractions.is_empty(),
+        Effect::ConfirmationPending => {
+            state.messaging.conversations.list_unconfirmed_changes().next().is_some()
+        }
         Effect::ErasurePending => !state.erasures.is_empty(),
         Effect::PromotionPending => !state.messaging.succession.pending_groups.is_empty(),
     })
@@ -79,6 +83,7 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
             Effect::RetractionPending => {
                 engagement_tasks::retract_contributions(&service, cell).await
             }
+            Effect::ConfirmationPending => confirm_members(&service, cell).await,
             Effect::ErasurePending => erase_accounts(&service, cell).await,
             Effect::PromotionPending => promote_members(&service, cell).await,
         };

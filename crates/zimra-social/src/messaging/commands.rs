@@ -7,9 +7,9 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    AppendAnnotation, EraseWithEdits, IntentId, LatePreview, NamesUpdate, Preview,
-    RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing,
-    StreamPass, StreamPassV1, UpdateRow, View,
+    AppendAnnotation, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits, IntentId, LatePreview,
+    NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy,
+    SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -91,6 +91,8 @@ pub enum GroupChange {
     SetInvite(Option<u32>),
     /// Adds the actor, by the invitation with this nonce.
     Join(u32),
+    /// [`Self::AddMember`] for an account whose cell has not answered, and confirms the change later.
+    AddUnconfirmedMember(AccountKey, Option<Role>),
 }
 
 /// Changes a group, in its home cell.
@@ -306,5 +308,7 @@ define_requests! {
         SetContactPolicy -> (),
         RefuseConversation -> (),
         RequireAdmin -> (),
+        CreateUnconfirmedGroup -> ConversationKey,
+        ConfirmMember -> (),
     }
 }

@@ -11,9 +11,10 @@ use smallvec::smallvec;
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
+use super::admissions::UnconfirmedMember;
 use super::view::{Span, Spans};
 use crate::accounts::{RecentWrites, WriteFingerprint};
-use crate::checkpoint::checkpoint_fields;
+
 use crate::{Rules, Shared, Table};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,14 +28,14 @@ pub(super) struct Member {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct FormerMember {
+pub(crate) struct FormerMember {
     spans: Spans,
     /// The title at the time of departure.
     title: Arc<str>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Group {
+pub(crate) struct Group {
     pub(super) title: Arc<str>,
     /// In account order, so the members of one cell are adjacent.
     pub(super) members: Vec<Member>,
@@ -81,13 +82,12 @@ fn get_account_bounds(cell: Option<CellId>) -> (AccountKey, AccountKey) {
 /// The memberships, titles and deletion counts of one cell's conversations.
 #[derive(Default)]
 pub struct Conversations {
-    pub(super) groups: Table<ConversationKey, Shared<Group>>,
-    former_members: Table<(ConversationKey, AccountKey), FormerMember>,
+    pub(crate) groups: Table<ConversationKey, Shared<Group>>,
+    pub(crate) former_members: Table<(ConversationKey, AccountKey), FormerMember>,
     /// Has no entry for a count of 0.
-    deletion_counts: Table<ConversationKey, u64>,
+    pub(crate) deletion_counts: Table<ConversationKey, u64>,
+    pub(crate) unconfirmed_members: Table<(ConversationKey, AccountKey), UnconfirmedMember>,
 }
-
-checkpoint_fields!(Conversations { groups, former_members, deletion_counts });
 
 impl Conversations {
     /// Returns the number of messages deleted from `conversation`.
@@ -104,7 +104,7 @@ impl Conversations {
         Some(title.clone())
     }
 
-    /// Returns the current members, or none if `reader` is not among them.
+    /// Returns the current members, the unconfirmed ones included, or none if `reader` is not among them.
     pub fn list_roles(
         &self,
         conversation: ConversationKey,
@@ -115,7 +115,8 @@ impl Conversations {
         }
         let group = self.get_group(conversation).filter(|group| group.get_member(reader).is_some());
         let members = group.into_iter().flat_map(|group| &group.members);
-        members.map(|member| (member.account, member.role)).collect()
+        let unconfirmed = group.into_iter().flat_map(|_| self.list_unconfirmed_roles(conversation));
+        members.map(|member| (member.account, member.role)).chain(unconfirmed).collect()
     }
 
     /// Returns the spans of a member or former member.
@@ -234,12 +235,13 @@ impl Conversations {
         }
     }
 
-    /// Makes `account` a former member, whose last record is `sequence`.
+    /// Makes `account` a former member, whose last record is `sequence`. Its `title` defaults to the current one.
     pub(super) fn remove_member(
         &mut self,
         conversation: ConversationKey,
         account: AccountKey,
         sequence: u64,
+        title: Option<Arc<str>>,
     ) {
         let Some(group) = self.groups.get_mut(&conversation) else { return };
         let Ok(index) = group.find_member(account) else { return };
@@ -247,7 +249,8 @@ impl Conversations {
         if let Some(open_span) = spans.last_mut() {
             open_span.last_sequence = Some(sequence);
         }
-        let former_member = FormerMember { spans, title: group.title.clone() };
+        let former_member =
+            FormerMember { spans, title: title.unwrap_or_else(|| group.title.clone()) };
         self.former_members.insert((conversation, account), former_member);
     }
 }

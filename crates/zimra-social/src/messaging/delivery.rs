@@ -30,7 +30,7 @@ pub enum Topic {
     /// New records, for the current members. Version 0 announces the conversation itself.
     Records(ConversationKey),
     /// The records up to the departure of a former member, after a forced recovery of its cell, or as
-    /// versions up to 0.3.0 published them.
+    /// versions up to 0.3.0 published them. Also all records of an account that has just been confirmed.
     Departure(ConversationKey, AccountKey),
     /// A deletion as versions up to 0.2.0 published it, with the message's sequence number.
     DeletionV1(ConversationKey, u64),

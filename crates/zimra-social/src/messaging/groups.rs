@@ -6,6 +6,7 @@ use zimra_protocol::hash::hash_integer;
 use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
+use super::admissions::require_confirmation;
 use super::commands::{ChangeGroup, CreateGroup, GroupChange};
 use super::content::{Content, encode_content};
 use super::conversations::{Conversations, Group};
@@ -50,6 +51,7 @@ pub fn locate_group(
 pub(super) fn create_group(
     state: &mut CellState,
     command: &CreateGroup,
+    unconfirmed: &[AccountKey],
     effects: &mut Effects,
 ) -> Result<ConversationKey, Error> {
     let (conversation, is_repeat) = locate_group(state, command.index, command.write)?;
@@ -58,11 +60,14 @@ pub(super) fn create_group(
     }
     let creator = AccountKey { cell: state.cell, index: command.index };
     let is_blocked = |&member| state.publishing.is_blocked_between(creator.index, member);
-    if command.members.iter().any(is_blocked) {
+    if command.members.iter().chain(unconfirmed).any(is_blocked) {
         return Err(Error::from(ErrorCode::Blocked).with_field("member_ids"));
     }
     let group = Group::new(creator, &command.members, &command.title);
-    check_member_count(group.members.len())?;
+    check_member_count(group.members.len() + unconfirmed.len())?;
+    for &account in unconfirmed {
+        require_confirmation(state, (conversation, account), creator, true, effects);
+    }
     let groups = &mut state.messaging.conversations.groups;
     groups.insert(conversation, Shared::new(Group { creation: Some(command.write), ..group }));
     deliver_topic(state, Topic::Records(conversation), 0, None, command.now, effects);
@@ -109,12 +114,22 @@ pub(super) fn change_group(
         group.recent_changes.record_write(write);
     }
     update_invite(state, command);
+    if let GroupChange::AddUnconfirmedMember(account, _) = command.change
+        && contents.iter().any(is_gain)
+    {
+        require_confirmation(state, (conversation, account), actor, false, effects);
+    }
     for content in contents {
         append_change(state, conversation, actor, content, now, effects);
     }
     // A call of a suspended admin can arrive after the suspension.
     queue_promotion(state, conversation, effects);
     Ok(())
+}
+
+/// Returns whether `content` gives an account a membership or a role.
+fn is_gain(content: &Content) -> bool {
+    matches!(content, Content::MemberAdded { .. } | Content::RoleChanged { role: Role::Admin, .. })
 }
 
 /// A title is text for the other members, so it has the rule of a message.
@@ -140,9 +155,7 @@ fn check_admission(
     {
         return Err(ErrorCode::Blocked.into());
     }
-    let conversations = &state.messaging.conversations;
-    let spans = conversations.get_spans(command.conversation, account).unwrap_or_default();
-    if spans.len() >= MAX_GROUP_JOINS {
+    if state.messaging.conversations.count_joins(command.conversation, account) >= MAX_GROUP_JOINS {
         let detail = format!("an account can join a group at most {MAX_GROUP_JOINS} times");
         return Err(Error::new(ErrorCode::LimitExceeded, detail));
     }
@@ -155,16 +168,21 @@ fn plan_records(
     group: &Group,
     command: &ChangeGroup,
 ) -> Result<Vec<Content>, Error> {
-    if let GroupChange::Join(nonce) = command.change {
+    let actor = group.get_member(command.actor).ok_or_else(|| {
+        state.messaging.conversations.create_membership_error(command.conversation, command.actor)
+    });
+    if let GroupChange::Join(nonce) = command.change
+        && !actor.as_ref().is_err_and(|it| it.code.is_retryable())
+    {
         let invite = find_invite(state, (command.conversation, nonce), command.actor);
         let (inviter, _) = invite.ok_or_else(create_invite_error)?;
         let addition = ChangeGroup { actor: inviter, ..command.clone() };
         return Ok(Vec::from_iter(plan_addition(state, group, &addition, command.actor, None)?));
     }
-    let actor = group.get_member(command.actor).ok_or_else(create_not_found_error)?;
+
     let is_leaving =
         matches!(command.change, GroupChange::RemoveMember(account) if account == command.actor);
-    if actor.role != Role::Admin && !is_leaving {
+    if actor?.role != Role::Admin && !is_leaving {
         return Err(Error::new(ErrorCode::Forbidden, "only an admin can make this change"));
     }
     Ok(match command.change {
@@ -173,19 +191,22 @@ fn plan_records(
             check_title_sender(state, command)?;
             vec![Content::TitleChanged(title.clone())]
         }
-        GroupChange::AddMember(account, role) => {
+        GroupChange::AddMember(account, role)
+        | GroupChange::AddUnconfirmedMember(account, role) => {
             Vec::from_iter(plan_addition(state, group, command, account, role)?)
         }
         GroupChange::AddHiddenMember(account, role) => {
             match plan_addition(state, group, command, account, role)? {
-                Some(
-                    Content::MemberAdded { .. } | Content::RoleChanged { role: Role::Admin, .. },
-                ) => return Err(crate::accounts::create_not_found_error().with_field("account_id")),
+                Some(content) if is_gain(&content) => {
+                    return Err(crate::accounts::create_not_found_error().with_field("account_id"));
+                }
                 demotion => Vec::from_iter(demotion),
             }
         }
         GroupChange::SetInvite(_) | GroupChange::Join(_) => Vec::new(),
-        GroupChange::RemoveMember(account) => plan_removal(state, group, account),
+        GroupChange::RemoveMember(account) => {
+            plan_removal(state, (command.conversation, group), account)
+        }
     })
 }
 
@@ -196,12 +217,14 @@ fn plan_addition(
     account: AccountKey,
     role: Option<Role>,
 ) -> Result<Option<Content>, Error> {
-    let Some(member) = group.get_member(account) else {
+    let conversations = &state.messaging.conversations;
+    let Some(current_role) = conversations.find_recorded_role(command.conversation, account) else {
         check_admission(state, command, account)?;
-        check_member_count(group.members.len() + 1)?;
+        let unconfirmed_count = conversations.list_unconfirmed_roles(command.conversation).count();
+        check_member_count(group.members.len() + unconfirmed_count + 1)?;
         return Ok(Some(Content::MemberAdded { account, role: role.unwrap_or(Role::Member) }));
     };
-    let Some(role) = role.filter(|&role| role != member.role) else { return Ok(None) };
+    let Some(role) = role.filter(|&role| role != current_role) else { return Ok(None) };
     if role != Role::Admin && !has_other_admin(state, group, account) {
         let detail = "role must stay admin for a group's only admin";
         return Err(Error::new(ErrorCode::Forbidden, detail).with_field("role"));
@@ -211,8 +234,12 @@ fn plan_addition(
 
 /// The only active admin passes the role to the earliest active member before leaving. If there is
 /// none, the only admin passes it to the earliest member.
-fn plan_removal(state: &CellState, group: &Group, account: AccountKey) -> Vec<Content> {
-    if group.get_member(account).is_none() {
+fn plan_removal(
+    state: &CellState,
+    (conversation, group): (ConversationKey, &Group),
+    account: AccountKey,
+) -> Vec<Content> {
+    if state.messaging.conversations.find_recorded_role(conversation, account).is_none() {
         return Vec::new();
     }
     let successor = find_successor(group, |it| it != account && is_active(state, it))
@@ -241,11 +268,12 @@ pub(super) fn append_change(
     let has_current_rules = state.clock.is_running();
     let conversations = &mut state.messaging.conversations;
     match content {
+        _ if conversations.apply_unconfirmed_change((conversation, sequence), actor, &content) => {}
         Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {
             conversations.set_role(conversation, account, role, sequence, state.clock.get_rules());
         }
         Content::MemberRemoved { account } => {
-            conversations.remove_member(conversation, account, sequence);
+            conversations.remove_member(conversation, account, sequence, None);
             if !has_current_rules {
                 let topic = Topic::Departure(conversation, account);
                 deliver_topic(state, topic, sequence, None, now, effects);

@@ -8,6 +8,7 @@
 //! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
 //! that those lacked. `has_current_rules` marks each such branch.
 
+mod admissions;
 mod annotations;
 mod applied_numbers;
 mod change_log;
@@ -41,6 +42,7 @@ mod view;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
+pub use admissions::{Admission, ConfirmMember, CreateUnconfirmedGroup};
 pub(crate) use annotations::list_tail_edits;
 pub use annotations::{
     AppendAnnotation, EraseWithEdits, FoundEdits, Reach, get_reach, is_edit_of, is_outdated_error,
@@ -234,7 +236,15 @@ pub(crate) fn apply_command(
             sends::open_direct(state, &command, effects).map(Outcome::OpenDirect)
         }
         Command::CreateGroup(command) => {
-            groups::create_group(state, &command, effects).map(Outcome::CreateGroup)
+            groups::create_group(state, &command, &[], effects).map(Outcome::CreateGroup)
+        }
+        Command::CreateUnconfirmedGroup(CreateUnconfirmedGroup(command, unconfirmed)) => {
+            groups::create_group(state, &command, &unconfirmed, effects)
+                .map(Outcome::CreateUnconfirmedGroup)
+        }
+        Command::ConfirmMember(command) => {
+            admissions::confirm_member(state, command, effects);
+            Ok(Outcome::ConfirmMember(()))
         }
         Command::ChangeGroup(command) => {
             groups::change_group(state, &command, effects).map(Outcome::ChangeGroup)

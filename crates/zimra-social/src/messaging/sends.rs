@@ -99,9 +99,13 @@ pub(super) fn check_sender(
     let is_blocked = match conversation.find_peer(sender) {
         Some(peer) => is_blocked_between(state, sender, peer),
         None => {
-            let group = state.messaging.conversations.get_group(conversation);
-            let group = group.filter(|group| group.get_member(sender).is_some());
-            let members = &group.ok_or_else(create_not_found_error)?.members;
+            let conversations = &state.messaging.conversations;
+            let group = conversations
+                .get_group(conversation)
+                .filter(|group| group.get_member(sender).is_some());
+            let members = &group
+                .ok_or_else(|| conversations.create_membership_error(conversation, sender))?
+                .members;
             let mut recipients = members.iter().filter(|member| member.account != sender);
             state.clock.get_rules() >= Rules::V0_5
                 && members.len() > 1

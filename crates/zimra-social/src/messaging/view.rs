@@ -7,7 +7,6 @@ use smallvec::SmallVec;
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::{AccountKey, ConversationKey, Error};
 
-use super::create_not_found_error;
 use crate::{CellState, Gaps};
 
 /// The records of one period of membership, from joining to leaving.
@@ -130,7 +129,9 @@ pub fn get_view(
     reader: AccountKey,
 ) -> Result<View, Error> {
     let conversations = &state.messaging.conversations;
-    let spans = conversations.get_spans(conversation, reader).ok_or_else(create_not_found_error)?;
+    let spans = conversations
+        .get_spans(conversation, reader)
+        .ok_or_else(|| conversations.create_membership_error(conversation, reader))?;
     let departure_sequence = spans.last().and_then(|span| span.last_sequence);
     let progress = Progress {
         last_sequence: departure_sequence

@@ -167,6 +167,8 @@ pub enum Effect {
     ErasurePending,
     /// The cell's [`crate::messaging::Succession`] has a new group.
     PromotionPending,
+    /// A group has a new member that the member's cell has yet to confirm.
+    ConfirmationPending,
     /// The cell has changed counts or merging notifications.
     RoundPending,
     /// The cell has new counts that lack their archived part.

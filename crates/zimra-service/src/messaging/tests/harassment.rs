@@ -169,6 +169,98 @@ fn suspended_or_deleted_account_gains_no_membership_or_role() {
 }
 
 #[test]
+fn addition_during_an_outage_takes_effect_only_if_the_accounts_cell_admits_it() {
+    let cluster = create_cluster();
+    let admin = TestUser::sign_up(&cluster, "admin", LAGOS);
+    let accounts @ [admitted, restricted, suspended, deleted] =
+        ["admitted", "restricted", "suspended", "deleted"]
+            .map(|it| TestUser::sign_up(&cluster, it, DHAKA));
+    let conversations_from = Some(ContactPolicy::Following);
+    restricted
+        .execute(AccountRequest::UpdateSettings { share_read_position: None, conversations_from })
+        .unwrap();
+    let streams = [admitted, restricted].map(|it| it.subscribe(None));
+    let [extended_id, shared_id] =
+        [&[][..], &[suspended]].map(|it| admin.create_conversation(it, Some("Group")).unwrap());
+    set_suspended(suspended, true);
+    deleted.delete_account(PASSWORD).unwrap();
+
+    admitted.set_cell_reachable(false);
+    let created_id = admin.create_conversation(&accounts, Some("New")).unwrap();
+    let add_admin = |conversation_id, it: TestUser| {
+        let role = Some(Role::Admin);
+        admin
+            .execute(ConversationRequest::AddMember { conversation_id, account_id: it.id, role })
+            .unwrap();
+    };
+    accounts.into_iter().for_each(|it| add_admin(extended_id, it));
+    add_admin(shared_id, suspended);
+    assert_eq!(admin.create_conversation(&[restricted], None), Err(ErrorCode::Unavailable));
+    let list_roles = |id| {
+        let members = admin.get_conversation(id).unwrap().members.unwrap().into_iter();
+        Vec::from_iter(
+            members
+                .filter(|it| it.account.account_id != admin.id)
+                .map(|it| (it.account.account_id, it.role)),
+        )
+    };
+    for id in [created_id, extended_id] {
+        assert_eq!(list_roles(id).len(), 4);
+        admin.send_text(id, "text").unwrap();
+    }
+    cluster.move_lease(admin.key.cell);
+    admitted.set_cell_reachable(true);
+    assert!(restricted.get_conversation(created_id).is_err());
+    cluster.advance_time(10 * DELIVERY_TIME);
+    set_suspended(suspended, false);
+
+    let expected =
+        [(admitted.id, Role::Member), (admitted.id, Role::Admin), (suspended.id, Role::Member)];
+    assert_eq!([created_id, extended_id, shared_id].map(list_roles), expected.map(|it| vec![it]));
+    let list_unread_counts = |it: TestUser| {
+        Vec::from_iter(
+            it.list_conversations(SyncPosition::Newest, 20).items.iter().map(|it| it.unread_count),
+        )
+    };
+    assert_eq!(
+        [admitted, restricted, suspended].map(list_unread_counts),
+        [vec![1, 1], vec![], vec![0]]
+    );
+    for it in [restricted, suspended] {
+        assert_eq!(it.get_conversation(extended_id).err(), Some(ErrorCode::NotFound));
+    }
+    assert_eq!(
+        admitted.list_history(created_id),
+        admin
+            .list_history(created_id)
+            .into_iter()
+            .map(|it| Message { idempotency_key: None, ..it })
+            .collect::<Vec<_>>()
+    );
+    assert_eq!(streams.map(|it| it.take_events().is_empty()), [false, true]);
+}
+
+#[test]
+fn member_that_is_added_and_removed_during_an_outage_reads_only_that_period() {
+    let cluster = create_cluster();
+    let [admin, member, _] = create_users(&cluster);
+    member.set_cell_reachable(false);
+    let conversation_id = admin.create_conversation(&[member], Some("First")).unwrap();
+    admin.send_text(conversation_id, "text").unwrap();
+    admin
+        .execute(ConversationRequest::RemoveMember { conversation_id, account_id: member.id })
+        .unwrap();
+    admin
+        .execute(ConversationRequest::SetTitle { conversation_id, title: "Second".into() })
+        .unwrap();
+    member.set_cell_reachable(true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    let [row] = member.list_conversations(SyncPosition::Newest, 20).items.try_into().unwrap();
+    let expected = (ConversationKind::Group { title: "First".into() }, 2, 1);
+    assert_eq!((row.kind, row.last_sequence, row.unread_count), expected);
+}
+
+#[test]
 fn no_text_of_a_blocked_member_reaches_its_blocker() {
     let cluster = create_cluster();
     let [blocker, blocked, other] = create_users(&cluster);
