@@ -17,9 +17,11 @@ initiator is its creator, not the member who added the owner, and a follow chang
 ## A shared group
 
 [An earlier decision](bugs/block-in-a-shared-group.md) delivered a blocked member's messages, because hiding a record leaves a gap, and refusing it lets one member silence all. Withholding
-only its content does neither. It is a filter on the reply, so an unblock restores the text, and caches stay shared. It works in one direction: otherwise a member could hide its messages from the admins by blocking them.
+only its content does neither. It is a filter on the reply, so an unblock restores the text, and caches stay shared. At first it worked in one direction, so that no member could hide its messages from the admins by blocking them. But then
+a harasser went on reading its blocker. It now works in both: an admin still sees that the records exist, and can delete them and remove their sender.
 
-A title has no sender in a list, and storing one would change the previews. So any member's block of an admin refuses that admin's titles. The admin can remove the member.
+A title had no sender in a list, so any member's block of an admin refused that admin's titles, and an earlier title stayed. A field for the sender would change the formats of groups, former members and previews.
+Instead the stored title ends with its sender, behind a character that no title has. The same filter then withholds it, and the refusal is gone.
 
 ## A profile across a block
 
@@ -41,12 +43,16 @@ A group must not wait for an unreachable cell, so that check was skipped at firs
 Others see the record and the list entry meanwhile, and no design avoids that. The group's cell has the same inputs whether or not the unreachable cell suspended the account just before the outage. It must acknowledge
 the addition of an account in good standing, whose adder then reads it back (P3). So it does the same for the other, and only the effect can wait.
 
-## Pushes
+## Unread counts and pushes
 
-A blocked member's message in a shared group caused a push. The test for it was in the state machine, but a notice names a sender only to that sender's cell, and only that of its last record.
+A blocked member's message in a shared group counted as unread and caused a push. A notice names a sender only to that sender's cell, and only that of its last record.
 
 | Option | Verdict |
 |---|---|
-| Each notice names all senders | Bytes for every send, also without blocks. |
-| Recount the row at each notice, without blocked senders | It would also correct `unread_count`. But every list of an account with a block would call its groups' cells, and fail while one is unreachable. |
-| **The push asks the group's cell for the new records' senders** | Chosen. Only an account with a block and a subscription pays, once a push. A withheld record still counts as unread. |
+| Each notice names all senders | Bytes for every send, also without blocks. A backlog's records can be archived, and reads overtake notices. |
+| Recount the row at each notice, without blocked senders | Every list of an account with a block would call its groups' cells, and fail while one is unreachable. |
+| The push asks the group's cell for the new records' senders | Built first. The count stayed wrong. |
+| **A second set of exclusions, which the reader's cell fills from previews** | Chosen. A short message that arrives alone has its sender in its preview, and needs no call. A list or push asks the group's cell about the others once, and that reads no record unless one of the accounts is a member. A change of blocks replaces the set, so the count depends only on the current ones. |
+
+If the group's cell is unreachable before such a record is checked, the list must either fail, omit a message that may count, or count one that may be withheld. It counts it, as 0.5.0 did and as it does a deletion
+that has not arrived, and `since` delivers the row again.

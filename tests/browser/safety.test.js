@@ -61,7 +61,7 @@ test("safety", async (suite) => {
     await amara.callApi("PUT", `/blocks/${rafi.id}`);
     await rafi.sendMessage(chatId, "abuse");
     const page = await openScreen(context, amara, `chat/${chatId}`);
-    assert.deepEqual(await readMessages(page, 1), ["From a blocked account"]);
+    assert.deepEqual(await readMessages(page, 1), ["Hidden by a block"]);
     await clickAndAnswer(page, page, "Delete", "accept");
     await page.getByText("Message deleted").waitFor();
     assert.deepEqual(await lena.listMessageTexts(chatId), [null]);

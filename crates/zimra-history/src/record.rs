@@ -268,7 +268,7 @@ pub enum Content {
     GroupChange(Digest),
     /// A tombstone.
     Deleted,
-    /// A record of a group without its content, because the reader blocks its sender.
+    /// A record of a group without its content, because of a block between its reader and sender.
     Withheld,
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, Message, MessageContent, Response,
 };
-use zimra_protocol::{AccountId, AccountKey, ConversationKey, Error};
+use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error};
 use zimra_social::CellState;
 
 use crate::Service;
@@ -18,11 +18,16 @@ use crate::Service;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindBlocks(pub(crate) AccountKey, pub(crate) Vec<AccountKey>);
 
+/// The sender of the title of each group in a reply.
+pub(crate) type TitleSenders = Vec<(ConversationId, AccountKey)>;
+
 /// The blocks between a reader and another account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BlockPair {
     pub(crate) is_blocking: bool,
-    pub(crate) is_blocked_by: bool,
+    is_blocked_by: bool,
+    /// Whether a group withholds the text of the other account.
+    is_withheld: bool,
 }
 
 impl BlockPair {
@@ -30,6 +35,7 @@ impl BlockPair {
         Self {
             is_blocking: state.publishing.is_blocking(reader.index, other),
             is_blocked_by: state.publishing.blocks.is_blocked_by(reader.index, other),
+            is_withheld: state.publishing.blocks.is_withheld(reader.index, other),
         }
     }
 
@@ -61,7 +67,17 @@ impl Service {
     pub(crate) async fn apply_blocks(
         &self,
         reader: AccountKey,
+        response: Response,
+    ) -> Result<Response, Error> {
+        self.apply_blocks_with_titles(reader, response, &TitleSenders::new()).await
+    }
+
+    /// Like [`Self::apply_blocks`], for a `response` with conversations.
+    pub(crate) async fn apply_blocks_with_titles(
+        &self,
+        reader: AccountKey,
         mut response: Response,
+        title_senders: &TitleSenders,
     ) -> Result<Response, Error> {
         if self
             .host
@@ -75,13 +91,14 @@ impl Service {
             keys.extend(self.shared.cipher.decrypt_account(id).map(|key| (id, key)));
             BlockPair::default()
         };
-        Filter { service: self, get_blocks: collect_key }.filter_response(&mut response);
+        Filter { service: self, get_blocks: collect_key, title_senders }
+            .filter_response(&mut response);
         let pairs = self
             .call_cell(reader.cell, FindBlocks(reader, keys.values().copied().collect()))
             .await?;
         let pairs = BTreeMap::from_iter(keys.into_keys().zip(pairs));
         let get_blocks = &mut |id| pairs.get(&id).copied().unwrap_or_default();
-        Filter { service: self, get_blocks }.filter_response(&mut response);
+        Filter { service: self, get_blocks, title_senders }.filter_response(&mut response);
         Ok(response)
     }
 
@@ -92,12 +109,13 @@ impl Service {
         reader: AccountKey,
         message: &mut Message,
     ) {
-        if state.publishing.blocks.list_blocked(reader.index).next().is_some() {
+        if state.publishing.blocks.has_any(reader.index) {
             let get_blocks = &mut |id| {
                 let other = self.shared.cipher.decrypt_account(id);
                 other.map(|it| BlockPair::from_state(state, reader, it)).unwrap_or_default()
             };
-            Filter { service: self, get_blocks }.filter_message(message);
+            Filter { service: self, get_blocks, title_senders: &TitleSenders::new() }
+                .filter_message(message);
         }
     }
 }
@@ -105,6 +123,7 @@ impl Service {
 struct Filter<'a> {
     service: &'a Service,
     get_blocks: &'a mut dyn FnMut(AccountId) -> BlockPair,
+    title_senders: &'a TitleSenders,
 }
 
 impl Filter<'_> {
@@ -143,6 +162,13 @@ impl Filter<'_> {
         if let ConversationKind::Direct { peer } = &mut conversation.kind {
             self.filter_names(peer);
         }
+        if let ConversationKind::Group { title } = &mut conversation.kind
+            && let Some(&(_, sender)) =
+                self.title_senders.iter().find(|it| it.0 == conversation.conversation_id)
+            && (self.get_blocks)(self.service.shared.cipher.encrypt_account(sender)).is_withheld
+        {
+            *title = Default::default();
+        }
         for member in conversation.members.iter_mut().flatten() {
             self.filter_names(&mut member.account);
         }
@@ -150,17 +176,17 @@ impl Filter<'_> {
     }
 
     /// A direct conversation refuses records during a block. A group accepts them for its other
-    /// members, so the blocker gets each with its number and without its content.
+    /// members, so each of the two accounts gets those of the other with their numbers and without their content.
     fn filter_message(&mut self, message: &mut Message) {
         let conversation = self.service.shared.cipher.decrypt_conversation(message.conversation_id);
         if !matches!(conversation, Some(ConversationKey::Group { .. })) {
             return;
         }
         if let Some(details) = &mut message.details {
-            details.reactions.retain(|it| !(self.get_blocks)(it.account_id).is_blocking);
+            details.reactions.retain(|it| !(self.get_blocks)(it.account_id).is_withheld);
         }
         message.details.take_if(|it| **it == Default::default());
-        if !(self.get_blocks)(message.sender_id).is_blocking {
+        if !(self.get_blocks)(message.sender_id).is_withheld {
             return;
         }
         match &mut message.content {

@@ -80,4 +80,5 @@ fn migrate_to_v0_5(state: &mut CellState, effects: &mut Effects) {
 
 fn migrate_to_v0_6(state: &mut CellState, effects: &mut Effects) {
     crate::messaging::migrate_suspensions(state, effects);
+    crate::messaging::migrate_blocks(state, effects);
 }

@@ -146,6 +146,8 @@ checkpoint_fields!(CellState {
     shown_counts,
     removed_reply_links,
     messaging.conversations.unconfirmed_members,
+    messaging.inboxes.withheld.blocks,
+    messaging.inboxes.withheld.recounts,
 });
 
 impl CellState {

@@ -80,7 +80,20 @@ pub(super) fn check_withheld_entries(
                 .get_entry(entry.sequence)
                 .filter(|it| it.acknowledged_at.is_some());
             let holds_throughout = |sender, is_blocked, start| {
-                relations.is_block_certain([reader, sender], is_blocked, [start, read.end], timing)
+                let interval = [start, read.end];
+                let is_own_certain =
+                    relations.is_block_certain([reader, sender], is_blocked, interval, timing);
+                let is_other_certain = relations.is_block_certain(
+                    [sender, reader],
+                    is_blocked,
+                    interval,
+                    history.global_timing,
+                );
+                if is_blocked {
+                    is_own_certain || is_other_certain
+                } else {
+                    is_own_certain && is_other_certain
+                }
             };
             let is_wrong = match stored {
                 _ if !is_group => true,
@@ -92,7 +105,7 @@ pub(super) fn check_withheld_entries(
                 None => {
                     is_withheld
                         && relations
-                            .list_targets(reader)
+                            .list_related_accounts(reader)
                             .all(|it| holds_throughout(it, false, zimra_protocol::Timestamp(0)))
                 }
             };

@@ -130,6 +130,16 @@ impl Relations {
         self.changes.get(&source).into_iter().flatten().map(|(&(_, target), _)| target)
     }
 
+    /// Lists the targets of `account`, and the accounts that have ever blocked it.
+    pub(super) fn list_related_accounts(
+        &self,
+        account: AccountKey,
+    ) -> impl Iterator<Item = AccountKey> {
+        let sources =
+            self.changes.iter().filter(move |(_, it)| it.contains_key(&(Relation::Block, account)));
+        self.list_targets(account).chain(sources.map(|(&source, _)| source))
+    }
+
     /// Returns the time from which either of two accounts may block the other.
     pub(super) fn find_first_block(&self, pair: [AccountKey; 2]) -> Option<Timestamp> {
         [(pair[0], pair[1]), (pair[1], pair[0])]

@@ -17,13 +17,14 @@ fn record_is_withheld_exactly_during_a_block() {
         (false, withheld, &[WrongText]),
         (false, create_entry(1, 1), &[]),
     ] {
-        let mut history = History::default();
-        history.append_text(BOB, StreamKey::Conversation(conversation), 1, 1);
-        let (relation, key) = (Relation::Block, create_fingerprint(2));
-        history.push(ALICE, Call::SetRelation { relation, target: BOB, is_set, key }, Reply::Done);
-        let call = Call::ListMessages { conversation, range: MessageRange::Newest };
-        history.push(ALICE, call, Reply::Messages { entries: vec![entry], has_more: false });
-        history.assert_violations(expected);
+        for [source, target] in [[ALICE, BOB], [BOB, ALICE]] {
+            let mut history = History::default();
+            history.append_text(BOB, StreamKey::Conversation(conversation), 1, 1);
+            change_block(&mut history, [source, target], &[is_set]);
+            let call = Call::ListMessages { conversation, range: MessageRange::Newest };
+            history.push(ALICE, call, Reply::Messages { entries: vec![entry], has_more: false });
+            history.assert_violations(expected);
+        }
     }
 }
 

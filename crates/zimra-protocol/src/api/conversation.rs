@@ -254,7 +254,7 @@ pub struct MessageDetails {
     pub reactions: Vec<Reaction>,
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
-    /// Whether the record lacks its text, emoji, edit and files, because the reader blocks its sender.
+    /// Whether the record lacks its text, emoji, edit and files, because of a block between its reader and sender.
     pub is_withheld: bool,
 }
 
@@ -281,7 +281,7 @@ pub struct Reaction {
 }
 
 impl Message {
-    /// Returns whether the reader's block of the sender has emptied the record.
+    /// Returns whether a block between the reader and the sender has emptied the record.
     pub fn is_withheld(&self) -> bool {
         self.details.as_ref().is_some_and(|it| it.is_withheld)
     }

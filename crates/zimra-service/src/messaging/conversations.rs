@@ -12,6 +12,7 @@ use zimra_social::accounts::AccountLimit;
 use zimra_social::messaging::{
     Barrier, CreateGroup, CreateUnconfirmedGroup, MarkRead, NewConversation, OpenDirect, ReadState,
     Row, Summary, build_status_finder, check_member_count, is_live_message, locate_group,
+    split_title,
 };
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::streams::ResultKind;
@@ -24,8 +25,10 @@ use super::messages::build_messages;
 use super::page_context::Context;
 use super::pages::{PageQuery, read_page};
 use super::recounts::{create_recount_error, recount_rows};
+use super::withheld::exclude_withheld;
 use crate::Service;
 use crate::accounts::{GetSummaries, take_account_token};
+use crate::block_filter::TitleSenders;
 use crate::names::normalize_name;
 use crate::outbox::{check_backlog, check_wait};
 use crate::service::require_output;
@@ -222,9 +225,13 @@ pub(super) async fn read_conversation(membership: Membership<'_>) -> Result<Resp
     let mut members: Vec<_> = members.collect();
     // The order of account keys would reveal which members share a home cell.
     members.sort_by_cached_key(|it| (it.account.handle.clone(), it.account.account_id));
-    let conversation = build_conversation(membership, page.into_summary(), peer, &read_state)?;
+    let mut title_senders = TitleSenders::new();
+    let conversation =
+        build_conversation(membership, page.into_summary(), peer, &read_state, &mut title_senders)?;
     let conversation = Box::new(Conversation { members: Some(members), ..conversation });
-    service.apply_blocks(caller, Response::Conversation(conversation)).await
+    service
+        .apply_blocks_with_titles(caller, Response::Conversation(conversation), &title_senders)
+        .await
 }
 
 pub(super) async fn get_read_state(
@@ -234,6 +241,16 @@ pub(super) async fn get_read_state(
     let GetReadState { reader, conversation } = *call;
     crate::clock::commit_current_rules(service, reader.cell).await?;
     recount_rows(service, reader, vec![conversation]).await?;
+    let mut read_state = find_read_state(service, reader, conversation)?;
+    exclude_withheld(service, reader, conversation, &mut read_state).await?;
+    Ok(read_state)
+}
+
+fn find_read_state(
+    service: &Service,
+    reader: AccountKey,
+    conversation: ConversationKey,
+) -> Result<ReadState, Error> {
     let state = service.host.read_cell(reader.cell)?;
     let inboxes = &state.messaging.inboxes;
     if inboxes.get_recount(reader, conversation).is_some() {
@@ -251,17 +268,21 @@ pub(super) fn build_conversation(
     Summary { title, last_sequence, shown_records }: Summary,
     peer: Option<AccountSummary>,
     read_state: &ReadState,
+    title_senders: &mut TitleSenders,
 ) -> Result<Conversation, Error> {
     // `read_state` may be older than the deletion of the last message.
     let last_counted = shown_records
         .first()
         .map_or(0, |(sequence, it)| sequence - u64::from(!is_live_message(it)));
     let cipher = &membership.service.shared.cipher;
+    let conversation_id = cipher.encrypt_conversation(membership.conversation);
+    let (title, sender) = split_title(membership.conversation, title.as_deref().unwrap_or(""));
+    title_senders.extend(sender.map(|it| (conversation_id, it)));
     Ok(Conversation {
-        conversation_id: cipher.encrypt_conversation(membership.conversation),
+        conversation_id,
         kind: match peer {
             Some(peer) => ConversationKind::Direct { peer },
-            None => ConversationKind::Group { title: title.as_deref().unwrap_or("").into() },
+            None => ConversationKind::Group { title: title.into() },
         },
         last_message: build_messages(membership, &shown_records)?.into_iter().next(),
         last_sequence,

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Response, Role};
-use zimra_protocol::{AccountId, AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
-use zimra_social::messaging::{Admission, ChangeGroup, GroupChange};
+use zimra_protocol::{AccountId, ConversationId, Error, ErrorCode};
+use zimra_social::messaging::{Admission, ChangeGroup, GroupChange, list_unchecked_recipients};
 
 use super::admission::read_admissions;
 use super::conversations::read_conversation;
@@ -12,7 +12,7 @@ use super::invites::{FindInvite, read_invite};
 use super::messages::AreAllBlocked;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
-use crate::block_filter::FindBlocks;
+
 use crate::names::normalize_name;
 use crate::outbox::check_change_capacity;
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -153,8 +153,7 @@ pub(super) async fn commit_change(
             Vec::from_iter(invite.map(|(inviter, _)| inviter))
         }
         GroupChange::SetTitle(_) => {
-            is_blocked = is_title_blocked(service, conversation, actor).await?;
-            Vec::new()
+            list_unchecked_recipients(&*service.host.read_cell(cell)?, conversation, actor)
         }
         _ => Vec::new(),
     };
@@ -168,25 +167,4 @@ pub(super) async fn commit_change(
     service.propose_write(&call.id, command).await?;
     let state = service.host.read_cell(cell)?;
     ReportedView::from_state(&state, conversation, actor).map_err(Error::into_unknown_outcome)
-}
-
-/// Every member's list shows the title, so one member's block of `actor` refuses it, as does a block
-/// with each of the others.
-async fn is_title_blocked(
-    service: &Service,
-    group: ConversationKey,
-    actor: AccountKey,
-) -> Result<bool, Error> {
-    let members = service
-        .host
-        .read_cell(group.get_home_cell())?
-        .messaging
-        .conversations
-        .list_roles(group, actor);
-    let others = Vec::from_iter(members.into_iter().map(|it| it.0).filter(|&it| it != actor));
-    if others.is_empty() {
-        return Ok(false);
-    }
-    let pairs = service.call_cell(actor.cell, FindBlocks(actor, others)).await?;
-    Ok(pairs.iter().any(|it| it.is_blocked_by) || pairs.iter().all(|it| it.is_blocking))
 }

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Invite, Response};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode, InviteToken};
-use zimra_social::messaging::{GroupChange, MarkRead, create_invite_error, find_invite};
+use zimra_social::messaging::{
+    GroupChange, MarkRead, create_invite_error, find_invite, split_title,
+};
 
 use super::conversations::read_conversation;
 use super::groups::ChangeRequest;
@@ -36,10 +38,16 @@ pub(super) async fn get_invite(
     let invite = decrypt_invite(service, token)?;
     let found = service.call_cell(invite.0.get_home_cell(), FindInvite(invite, reader)).await?;
     let (inviter, description) = found.ok_or_else(create_invite_error)?;
-    if service.host.read_cell(reader.cell)?.publishing.is_blocked_between(reader.index, inviter) {
+    let publishing = &service.host.read_cell(reader.cell)?.publishing;
+    if publishing.is_blocked_between(reader.index, inviter) {
         return Err(ErrorCode::Blocked.into());
     }
-    Ok(Response::Invite(description))
+    let (title, sender) = split_title(invite.0, &description.title);
+    let is_withheld = sender.is_some_and(|it| publishing.blocks.is_withheld(reader.index, it));
+    Ok(Response::Invite(Invite {
+        title: if is_withheld { "" } else { title }.into(),
+        ..description
+    }))
 }
 
 /// Holds the nonce of a new invitation.

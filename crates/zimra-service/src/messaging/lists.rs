@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use zimra_protocol::api::{
     AccountSummary, Conversation, ConversationKind, ConversationState, MessageRange, Response,
     SyncPage, SyncPosition,
@@ -29,7 +30,9 @@ use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::recounts::{create_recount_error, recount_rows};
 use super::stream_passes::read_complete_position;
 use super::stream_position::StreamPosition;
+use super::withheld::exclude_withheld;
 use crate::Service;
+use crate::block_filter::TitleSenders;
 use crate::page_position::PagePosition;
 use crate::validation::{check_limit, decrypt_cursor};
 
@@ -69,8 +72,7 @@ pub(super) async fn list_conversations(
         resolve_own_sends(service, caller, None).await?;
         Vec::new()
     };
-    let page = read_list(service, caller, (position, row_state), limit, &intents, allow_unresolved);
-    service.apply_blocks(caller, page.await?).await
+    read_list(service, caller, (position, row_state), limit, &intents, allow_unresolved).await
 }
 
 async fn read_list(
@@ -102,7 +104,7 @@ async fn read_list(
             service.propose_command(caller.cell, command).await?;
         }
     }
-    let SyncPage { items: rows, next_cursor, since_cursor, has_more } = page;
+    let SyncPage { items: mut rows, next_cursor, since_cursor, has_more } = page;
     let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
         let range = MessageRange::Before(it.row.progress.last_sequence + 1);
         PageQuery { context: Context::ShownRecords, ..PageQuery::new(it.conversation, range, 1) }
@@ -111,7 +113,14 @@ async fn read_list(
     let peers = rows.iter().filter(|row| row.peer.is_none());
     let peers = Vec::from_iter(peers.filter_map(|row| row.conversation.find_peer(caller)));
     let peers = service.read_summaries(caller, &peers);
-    let (pages, peers) = futures::try_join!(read_pages(service, caller, &queries), peers)?;
+    let unchecked_rows = rows.iter_mut().filter(|row| row.read_state.unchecked_sequences.is_some());
+    let checks = try_join_all(
+        unchecked_rows
+            .map(|it| exclude_withheld(service, caller, it.conversation, &mut it.read_state)),
+    );
+    let (pages, peers, _) =
+        futures::try_join!(read_pages(service, caller, &queries), peers, checks)?;
+    let mut title_senders = TitleSenders::new();
     let (mut pages, mut peers) = (pages.into_iter(), peers.into_iter());
     let mut items = Vec::with_capacity(rows.len());
     for ListedRow {
@@ -143,12 +152,17 @@ async fn read_list(
             (None, _) | (_, Some(None)) => {
                 convert_row(membership, row, &read_state, ConversationKind::Unavailable)
             }
-            (Some(summary), peer) => {
-                build_conversation(membership, summary, peer.flatten(), &read_state)?
-            }
+            (Some(summary), peer) => build_conversation(
+                membership,
+                summary,
+                peer.flatten(),
+                &read_state,
+                &mut title_senders,
+            )?,
         });
     }
-    Ok(Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more }))
+    let page = Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more });
+    service.apply_blocks_with_titles(caller, page, &title_senders).await
 }
 
 /// Commits the preview of a fetched `page` in the background, if that spares the next list a call.

@@ -40,6 +40,7 @@ mod stream_turns;
 mod tests;
 mod views;
 mod waiters;
+mod withheld;
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -86,9 +87,10 @@ use invites::{FindInvite, InviteAcceptance, InviteChange};
 use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use positions::PositionsUpdate;
-pub(crate) use recounts::are_senders_blocked;
-use recounts::{BuildRecount, ListSenders};
+use recounts::BuildRecount;
 use views::{ReportedView, commit_view};
+use withheld::FindWithheld;
+pub(crate) use withheld::exclude_withheld;
 use zimra_social::messaging::Admission;
 
 #[derive(Default)]
@@ -127,7 +129,7 @@ define_cell_calls! {
         BuildRecount -> Recount = Box::pin(recounts::build_recount(service, call)).await,
         Recount -> () = service.propose_command(cell, call.clone()).await,
         MergeNames -> () = service.propose_command(cell, call.clone()).await,
-        ListSenders -> (Vec<AccountKey>, u64) = Box::pin(recounts::list_senders(service, call)).await,
+        FindWithheld -> (Vec<u64>, u64) = Box::pin(withheld::find_withheld(service, call)).await,
         AreAllBlocked -> bool = messages::are_all_blocked(service, call),
         StoreAnnotation -> Box<StoredAnnotation> =
             Box::pin(repeat_while_outdated(async || store_annotation(service, call).await))

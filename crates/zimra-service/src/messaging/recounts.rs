@@ -17,15 +17,15 @@ use zimra_social::messaging::{Recount, get_view, is_live_message};
 use crate::Service;
 
 /// A read that needs a further step after this time gets a retry signal. The retry continues there.
-const MAX_DURATION: Duration = Duration::from_secs(1);
+pub(super) const MAX_DURATION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_STEPS: usize = 16;
 
 /// Asks a conversation's home cell for the [`Recount`] of the first page of `sequences`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BuildRecount {
-    reader: AccountKey,
-    conversation: ConversationKey,
-    sequences: Range<u64>,
+    pub(super) reader: AccountKey,
+    pub(super) conversation: ConversationKey,
+    pub(super) sequences: Range<u64>,
 }
 
 /// Returns the retry signal for a read that would reveal the count of a row before its recount.
@@ -89,7 +89,7 @@ pub(super) async fn build_recount(
 
 /// Returns the number and sender of others' live messages in the first page of `sequences`, and the
 /// end of that page.
-async fn read_live_messages(
+pub(super) async fn read_live_messages(
     service: &Service,
     call: &BuildRecount,
 ) -> Result<(Vec<(u64, AccountKey)>, u64), Error> {
@@ -106,41 +106,4 @@ async fn read_live_messages(
     let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
     let messages = records.filter(|(_, record)| record.sender != reader && is_live_message(record));
     Ok((messages.map(|(sequence, record)| (sequence, record.sender)).collect(), end))
-}
-
-/// Asks a conversation's home cell for the senders of the messages that a [`BuildRecount`] would
-/// count, and for the end of its page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListSenders(BuildRecount);
-
-pub(super) async fn list_senders(
-    service: &Service,
-    ListSenders(call): &ListSenders,
-) -> Result<(Vec<AccountKey>, u64), Error> {
-    let (messages, end) = read_live_messages(service, call).await?;
-    Ok((messages.into_iter().map(|(_, sender)| sender).collect(), end))
-}
-
-/// Returns whether `reader` blocks the sender of each of others' live messages in `sequences`, or
-/// `false` if the cell of `conversation` is unreachable. It runs on the holder of the reader's cell.
-pub(crate) async fn are_senders_blocked(
-    service: &Service,
-    reader: AccountKey,
-    conversation: ConversationKey,
-    mut sequences: Range<u64>,
-) -> Result<bool, Error> {
-    let cell = conversation.get_home_cell();
-    while !sequences.is_empty() {
-        let call = ListSenders(BuildRecount { reader, conversation, sequences: sequences.clone() });
-        let call = service.call_monitored_cell(cell, call);
-        let Some((senders, end)) = service.skip_if_unreachable(cell, call).await? else {
-            return Ok(false);
-        };
-        let state = service.host.read_cell(reader.cell)?;
-        if !senders.into_iter().all(|it| state.publishing.is_blocking(reader.index, it)) {
-            return Ok(false);
-        }
-        sequences.start = end;
-    }
-    Ok(true)
 }

@@ -20,10 +20,10 @@ use zimra_protocol::{
 };
 use zimra_social::CellState;
 use zimra_social::engagement::count_new_notifications;
-use zimra_social::messaging::{ChangeKind, should_notify};
+use zimra_social::messaging::{ChangeKind, ReadState, should_notify};
 use zimra_social::push::{Effect, ExpireSubscription};
 
-use crate::messaging::are_senders_blocked;
+use crate::messaging::exclude_withheld;
 use crate::{CallOptions, Service};
 
 /// The time in which an event stream can take a message, which then needs no push.
@@ -156,9 +156,15 @@ async fn attempt_push(service: &Service, account: AccountKey, pending: &mut Pend
 struct UnreadRow {
     activity_position: u64,
     conversation: ConversationKey,
-    item: UnreadConversation,
-    /// The new records of a group, if the owner blocks any account. A notice does not name their senders.
-    unchecked_sequences: Option<Range<u64>>,
+    read_state: ReadState,
+    new_sequences: Range<u64>,
+}
+
+impl UnreadRow {
+    fn has_new_unread_message(&self) -> bool {
+        let Range { start, end } = self.new_sequences;
+        self.read_state.count_unread(end - 1) > self.read_state.count_unread(start - 1)
+    }
 }
 
 /// Lists the rows that have gained an unread message after `position` and may interrupt `owner`.
@@ -175,25 +181,22 @@ fn list_unread_rows(
     for change in changes.filter(|it| it.kind == ChangeKind::Message) {
         first_sequences.entry(change.conversation).or_insert(change.sequence);
     }
-    let has_blocks = state.publishing.blocks.list_blocked(owner.index).next().is_some();
+
     let build_row = |conversation: ConversationKey| {
         let (row, peer) = (inboxes.get_row(owner, conversation)?, conversation.find_peer(owner));
         let (read_state, last_sequence) =
             (state.messaging.get_read_state(owner, row), row.progress.last_sequence);
         let first_sequence = first_sequences.get(&conversation).copied().unwrap_or(0);
         let first_sequence = first_sequence.max(read_state.read_sequence + 1);
-        let unread_count = read_state.count_unread(last_sequence);
-        let conversation_id = service.shared.cipher.encrypt_conversation(conversation);
-        let is_listed = unread_count > read_state.count_unread(first_sequence - 1)
-            && !peer.is_some_and(|it| state.publishing.is_blocking(owner.index, it))
-            && should_notify(state, owner, conversation, now);
-        is_listed.then(|| UnreadRow {
-            activity_position: row.activity_position,
-            conversation,
-            item: UnreadConversation { conversation_id, last_sequence, unread_count },
-            unchecked_sequences: (has_blocks && peer.is_none())
-                .then_some(first_sequence..last_sequence + 1),
-        })
+        let (activity_position, new_sequences) =
+            (row.activity_position, first_sequence..last_sequence + 1);
+        Some(UnreadRow { activity_position, conversation, read_state, new_sequences }).filter(
+            |row| {
+                row.has_new_unread_message()
+                    && !peer.is_some_and(|it| state.publishing.is_blocking(owner.index, it))
+                    && should_notify(state, owner, conversation, now)
+            },
+        )
     };
     inboxes.list_active_conversations(owner, position).filter_map(build_row).collect()
 }
@@ -207,12 +210,14 @@ pub(super) async fn build_push(
     let owner = AccountKey { cell, index: call.index };
     let mut rows = list_unread_rows(service, &*service.host.read_cell(cell)?, owner, call.position);
     rows.sort_unstable_by_key(|it| Reverse(it.activity_position));
-    let filter_row = async |UnreadRow { conversation, item, unchecked_sequences, .. }| {
-        let is_blocked = match unchecked_sequences {
-            Some(sequences) => are_senders_blocked(service, owner, conversation, sequences).await?,
-            None => false,
-        };
-        Ok::<_, Error>((!is_blocked).then_some(item))
+    let filter_row = async |mut row: UnreadRow| {
+        exclude_withheld(service, owner, row.conversation, &mut row.read_state).await?;
+        let last_sequence = row.new_sequences.end - 1;
+        Ok::<_, Error>(row.has_new_unread_message().then(|| UnreadConversation {
+            conversation_id: service.shared.cipher.encrypt_conversation(row.conversation),
+            last_sequence,
+            unread_count: row.read_state.count_unread(last_sequence),
+        }))
     };
     let items = stream::iter(rows).map(filter_row).buffered(MAX_PUSH_CONVERSATIONS);
     let items = items.try_filter_map(future::ok).take(MAX_PUSH_CONVERSATIONS);

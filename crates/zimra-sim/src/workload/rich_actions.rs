@@ -121,7 +121,10 @@ impl Session {
         let account = self.user.account_id;
         let is_message = |it: &Message| matches!(it.content, MessageContent::Text(_));
         let unread = history.iter().filter(|it| {
-            it.sequence > row.read_sequence && it.sender_id != account && is_message(it)
+            it.sequence > row.read_sequence
+                && it.sender_id != account
+                && is_message(it)
+                && !it.is_withheld()
         });
         check_equal("unread_count", row.unread_count, unread.count() as u64)?;
 

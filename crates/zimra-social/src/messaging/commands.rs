@@ -7,9 +7,9 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    AppendAnnotation, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits, IntentId, LatePreview,
-    NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy,
-    SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
+    AppendAnnotation, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits, ExcludeWithheld,
+    IntentId, LatePreview, NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent,
+    SetContactPolicy, SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -105,7 +105,7 @@ pub struct ChangeGroup {
     /// The change.
     pub change: GroupChange,
     /// Whether the actor's home cell knows of a block between the actor and the account to add, or for
-    /// a title with every other member. That account's setting, or any member's block of a title's sender, sets it too.
+    /// a title with every other member. That account's setting sets it too.
     pub is_blocked: bool,
     /// Identifies a repeat.
     pub write: Option<WriteFingerprint>,
@@ -310,5 +310,6 @@ define_requests! {
         RequireAdmin -> (),
         CreateUnconfirmedGroup -> ConversationKey,
         ConfirmMember -> (),
+        ExcludeWithheld -> (),
     }
 }

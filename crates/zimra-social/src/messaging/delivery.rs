@@ -19,6 +19,7 @@ use super::positions::PositionKind;
 use super::previews::Preview;
 use super::succession::handle_member_joined;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
+use super::withheld::{check_new_records, find_checked_sequence};
 use crate::outbox::{self, DeliveryClass};
 use crate::push::RowSnapshot;
 use crate::streams::Record;
@@ -464,6 +465,7 @@ pub(crate) fn apply_notice(
         let account = AccountKey { cell: state.cell, index };
         if let Some(recipient) = state.accounts.get(index) {
             let snapshot = RowSnapshot::from_state(state, account, update.conversation);
+            let checked_sequence = find_checked_sequence(state, account, update.conversation);
             let Messaging { inboxes, peer_names, .. } = &mut state.messaging;
             let changes = inboxes.merge_update(
                 account,
@@ -488,6 +490,9 @@ pub(crate) fn apply_notice(
             );
             if has_joined {
                 handle_member_joined(state, index, update.conversation);
+            }
+            if let Some(sequence) = checked_sequence {
+                check_new_records(state, account, update.conversation, sequence);
             }
             if let Some(snapshot) = snapshot {
                 snapshot.report_unread_message(state, effects);

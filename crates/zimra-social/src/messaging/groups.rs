@@ -15,6 +15,7 @@ use super::delivery::{Topic, deliver_topic};
 use super::invites::{create_invite_error, find_invite, update_invite};
 use super::sends::{check_sender, is_blocked_between};
 use super::succession::{find_successor, is_active, queue_promotion};
+use super::titles::{join_title, split_title};
 use crate::accounts::WriteFingerprint;
 use crate::streams::Record;
 use crate::{CellState, Effects, Rules, Shared};
@@ -186,7 +187,11 @@ fn plan_records(
         return Err(Error::new(ErrorCode::Forbidden, "only an admin can make this change"));
     }
     Ok(match command.change {
-        GroupChange::SetTitle(ref title) if **title == *group.title => Vec::new(),
+        GroupChange::SetTitle(ref title)
+            if title == split_title(command.conversation, &group.title).0 =>
+        {
+            Vec::new()
+        }
         GroupChange::SetTitle(ref title) => {
             check_title_sender(state, command)?;
             vec![Content::TitleChanged(title.clone())]
@@ -281,7 +286,10 @@ pub(super) fn append_change(
         }
         Content::TitleChanged(title) => {
             if let Some(group) = conversations.groups.get_mut(&conversation) {
-                group.title = title.into();
+                group.title = match state.clock.get_rules() >= Rules::V0_6 {
+                    true => join_title(conversation, &title, actor),
+                    false => title.into(),
+                };
             }
         }
         Content::Text(_)

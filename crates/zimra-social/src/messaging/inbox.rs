@@ -62,6 +62,8 @@ pub(crate) struct Inbox {
 pub struct Inboxes {
     pub(crate) inboxes: DenseTable<Lazy<Inbox>>,
     pub(crate) exclusions: Exclusions,
+    /// The messages that blocks withhold from the rows' owners.
+    pub(crate) withheld: Exclusions,
     /// The rows that another account has added, until their owner sends to them or marks them read.
     pub(crate) unused_rows: Table<RowId, ()>,
     pub(crate) evictions: Evictions,
@@ -286,6 +288,7 @@ impl Inboxes {
         let row = inbox.rows[row_index];
         if previous_read < row.read_sequence.min(previous.last_sequence) {
             exclusions.remove_read_ranges(row_id, row.read_sequence);
+            self.withheld.remove_read_ranges(row_id, row.read_sequence);
         }
         if may_be_returning && rules >= Rules::V0_5 {
             // A row that earlier rules evicted has lost its exclusions.
@@ -592,6 +595,7 @@ impl Inboxes {
         inbox.raise_read_sequence(row_index, sequence);
         let row_id = (owner.index, inbox.rows[row_index].key);
         self.exclusions.remove_read_ranges(row_id, sequence);
+        self.withheld.remove_read_ranges(row_id, sequence);
         if self.unused_rows.remove(&row_id).is_some() && !has_risen && rules >= Rules::V0_6 {
             // The row is no longer a request.
             inbox.mark_changed(row_index, inbox.log.get_last_position());

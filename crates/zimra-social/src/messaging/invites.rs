@@ -24,7 +24,8 @@ pub fn create_invite_error() -> Error {
     Error::new(ErrorCode::NotFound, "the invitation does not exist or has ended")
 }
 
-/// Returns the inviter and the description of the invitation `nonce`, if `account` can accept it.
+/// Returns the inviter and the description of the invitation `nonce`, if `account` can accept it. The
+/// title has its stored form.
 pub fn find_invite(
     state: &CellState,
     (conversation, nonce): (ConversationKey, u32),

@@ -37,8 +37,10 @@ mod sends;
 mod series;
 mod stream_passes;
 mod succession;
+mod titles;
 mod unread;
 mod view;
+mod withheld;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
@@ -111,8 +113,11 @@ pub use succession::{Succession, SuspensionNotice, build_suspension_notices};
 pub(crate) use succession::{
     apply_suspension_notice, handle_suspension_changed, migrate_suspensions, publish_suspensions,
 };
+pub use titles::split_title;
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
+pub(crate) use withheld::migrate_blocks;
+pub use withheld::{ExcludeWithheld, hash_senders};
 
 use self::applied_numbers::AppliedNumbers;
 use crate::outbox::DeliveryClass;
@@ -158,6 +163,7 @@ impl Messaging {
     pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
         let mut state =
             self.inboxes.exclusions.get_read_state((owner.index, row.key), row.read_sequence);
+        state.add_withheld(&self.inboxes.withheld, (owner.index, row.key));
         state.peer_positions =
             self.positions.get_peer_positions(owner, row.key.to_conversation(owner));
         state
@@ -368,6 +374,10 @@ pub(crate) fn apply_command(
             refusals::refuse_conversation(state, &command).map(Outcome::RefuseConversation)
         }
         Command::RequireAdmin(command) => require_admin(state, &command).map(Outcome::RequireAdmin),
+        Command::ExcludeWithheld(command) => {
+            withheld::exclude_withheld(state, command);
+            Ok(Outcome::ExcludeWithheld(()))
+        }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {
             changes::archive_changes(state, command);

@@ -427,7 +427,7 @@ pub fn is_copy_current(record: &RecordRef<'_>, copy_count: u64, inbox_count: u64
 
 /// What a list shows of a conversation, apart from its numbers and its peer.
 pub struct Summary {
-    /// The title of a group.
+    /// The title of a group, for [`super::split_title`].
     pub title: Option<Arc<str>>,
     /// The last record that the reader's row has, or 0.
     pub last_sequence: u64,

@@ -12,7 +12,8 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
 use super::row::{Row, RowKey};
 use super::unread::RowId;
-use super::{ChangeKind, SetReadSharing, create_not_found_error, find_summary};
+use super::withheld::check_row;
+use super::{ChangeKind, SetReadSharing, create_not_found_error, find_summary, split_title};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Rules, Table};
@@ -166,8 +167,8 @@ pub(super) fn set_contact_policy(
 }
 
 /// Makes `since` deliver the rows that `other` has started with the account `index`. The start or end
-/// of a block between the two changes their state, and the name of a peer. In the blocker's list, it
-/// also changes each group's last message from `other`.
+/// of a block between the two changes their state, and the name of a peer. It also changes
+/// each group's title, last message and unread messages from `other`.
 pub(crate) fn handle_block_changed(
     state: &mut CellState,
     index: u32,
@@ -178,14 +179,20 @@ pub(crate) fn handle_block_changed(
     if state.clock.get_rules() < Rules::V0_6 {
         return;
     }
-    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &state.messaging.inboxes);
-    let may_show_other = |row: &&Row| {
-        find_summary(state, owner, row)
-            .is_none_or(|it| it.shown_records.iter().any(|(_, record)| record.sender == other))
-    };
-    let groups = inboxes.list_conversations(owner).filter(|it| it.find_peer(owner).is_none());
-    let groups = groups.filter(|_| is_own_block).filter_map(|it| inboxes.get_row(owner, it));
-    let mut keys = BTreeSet::from_iter(groups.filter(may_show_other).map(|row| row.key));
+    let (owner, mut keys) = (AccountKey { cell: state.cell, index }, BTreeSet::new());
+    let conversations = state.messaging.inboxes.list_conversations(owner);
+    for group in Vec::from_iter(conversations.filter(|it| it.find_peer(owner).is_none())) {
+        let may_change_count = check_row(state, owner, group);
+        let may_show_other = |row: &&Row| {
+            find_summary(state, owner, row).is_none_or(|it| {
+                it.shown_records.iter().any(|(_, record)| record.sender == other)
+                    || it.title.is_some_and(|title| split_title(group, &title).1 == Some(other))
+            })
+        };
+        let row = state.messaging.inboxes.get_row(owner, group);
+        keys.extend(row.filter(|row| may_change_count || may_show_other(row)).map(|row| row.key));
+    }
+    let inboxes = &state.messaging.inboxes;
     let [first, last] =
         [0, u32::MAX].map(|number| (index, RowKey::Group { creator: other, number }));
     let requests = inboxes.unused_rows.range(first..=last).map(|(&(_, key), ())| key);
@@ -193,7 +200,9 @@ pub(crate) fn handle_block_changed(
     let inboxes = &mut state.messaging.inboxes;
     for key in keys {
         // Only the blocker's requests change their state.
-        let has_new_state = is_own_block && inboxes.unused_rows.contains_key(&(index, key));
+        let has_new_state = is_own_block
+            && get_initiator(key) == other
+            && inboxes.unused_rows.contains_key(&(index, key));
         let kind = if has_new_state { ChangeKind::Settings } else { ChangeKind::RowChanged };
         inboxes.log_row_change(owner, key.to_conversation(owner), (kind, 0), effects);
     }

@@ -68,6 +68,8 @@ pub struct ReadState {
     pub peer_positions: PeerPositions,
     /// Whether the row is a request, hidden or muted.
     pub status: RowStatus,
+    /// The records that count as unread although a block may withhold them.
+    pub unchecked_sequences: Option<Range<u64>>,
     ranges: ExcludedRanges,
     /// The index and the bits of each block.
     blocks: Vec<(u64, u64)>,
@@ -77,6 +79,27 @@ impl ReadState {
     /// Sets `status`.
     pub fn with_status(self, status: RowStatus) -> Self {
         Self { status, ..self }
+    }
+
+    /// Keeps the record `sequence` from counting as unread.
+    pub fn exclude_sequence(&mut self, sequence: u64) {
+        self.exclude_bits(sequence / BLOCK_LENGTH, 1 << (sequence % BLOCK_LENGTH));
+    }
+
+    fn exclude_bits(&mut self, block_index: u64, bits: u64) {
+        let bits = bits & !self.ranges.build_mask(block_index);
+        match self.blocks.binary_search_by_key(&block_index, |it| it.0) {
+            Ok(index) => self.blocks[index].1 |= bits,
+            Err(index) => self.blocks.insert(index, (block_index, bits)),
+        }
+    }
+
+    /// Adds the `withheld` messages of `row`, which has no ranges there.
+    pub(super) fn add_withheld(&mut self, withheld: &Exclusions, row: RowId) {
+        for (block_index, bits) in withheld.list_blocks(row, &(0..u64::MAX)) {
+            self.exclude_bits(block_index, bits);
+        }
+        self.unchecked_sequences = withheld.recounts.get(&row).cloned();
     }
 
     /// Counts the unread messages up to `last_sequence`.
@@ -166,12 +189,24 @@ impl Exclusions {
             return false;
         }
         let last_certain = if sequence > known_sequence { known_sequence } else { 0 };
-        let passed = last_certain.max(row.read_sequence) + 1..sequence;
-        if !passed.is_empty() {
-            let recount = self.recounts.get_or_insert_with(row_id, || passed.clone());
-            *recount = recount.start.min(passed.start)..recount.end.max(passed.end);
-        }
+        self.extend_recount(row_id, last_certain.max(row.read_sequence) + 1..sequence);
         true
+    }
+
+    /// Makes the recount of `row` cover `sequences`.
+    pub(super) fn extend_recount(&mut self, row: RowId, sequences: Range<u64>) {
+        if !sequences.is_empty() {
+            let recount = self.recounts.get_or_insert_with(row, || sequences.clone());
+            *recount = recount.start.min(sequences.start)..recount.end.max(sequences.end);
+        }
+    }
+
+    /// Removes all that the set has of `row`, and returns whether it had any bit or recount.
+    pub(super) fn remove_row(&mut self, row: RowId) -> bool {
+        let has_entry =
+            self.recounts.contains_key(&row) || !self.list_blocks(row, &(0..u64::MAX)).is_empty();
+        self.remove_read_ranges(row, u64::MAX);
+        has_entry
     }
 
     /// Removes the bits, and the ranges, that end at or before `read_sequence`.

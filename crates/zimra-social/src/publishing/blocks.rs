@@ -51,6 +51,13 @@ struct IncomingBlock {
     is_blocked: bool,
 }
 
+impl IncomingBlock {
+    /// The titles of a deleted account stay.
+    fn is_withholding(&self) -> bool {
+        self.is_blocked && self.version < UNCONFIRMED_VERSION
+    }
+}
+
 /// The blocks of one cell, by local account index and other account.
 #[derive(Default)]
 pub struct Blocks {
@@ -86,6 +93,18 @@ impl Blocks {
     /// Returns whether `other` blocks the local account `index`, or has closed their conversation.
     pub fn is_blocked_by(&self, index: u32, other: AccountKey) -> bool {
         self.incoming.get(&(index, other)).is_some_and(|block| block.is_blocked)
+    }
+
+    /// Returns whether a group withholds the text of `sender` from the local account `index`.
+    pub fn is_withheld(&self, index: u32, sender: AccountKey) -> bool {
+        self.is_blocking(index, sender)
+            || self.incoming.get(&(index, sender)).is_some_and(IncomingBlock::is_withholding)
+    }
+
+    /// Lists the accounts for which [`Self::is_withheld`] holds. One can appear twice.
+    pub fn list_withheld_senders(&self, index: u32) -> impl Iterator<Item = AccountKey> {
+        let blockers = self.incoming.range(select_keys(index)).filter(|it| it.1.is_withholding());
+        self.list_blocked(index).map(|it| it.1).chain(blockers.map(|(&(_, blocker), _)| blocker))
     }
 
     /// No notice has a higher version, so none lifts this block.

@@ -274,7 +274,7 @@ pub(crate) struct Message {
     #[schema(nullable = false)]
     reactions: Option<Vec<Reaction>>,
     created_at: Time,
-    /// True in a group while the caller blocks the sender, and otherwise absent. The `text` or `title` is
+    /// True in a group during a block between the caller and the sender, and otherwise absent. The `text` or `title` is
     /// then empty, and there is no `emoji`, `edit` or `attachments`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

@@ -65,7 +65,7 @@ export function getTitle(conversation) {
 /** @param {Message} message */
 export function describeMessage(message) {
 	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
-	if (message.withheld) return "From a blocked account";
+	if (message.withheld) return "Hidden by a block";
 	if (kind === "text")
 		return message.edit?.text || text || describeFile(attachments?.[0].content_type ?? "");
 	if (kind === "deleted") return "Message deleted";

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Hashable, Iterator
+from collections.abc import Container, Hashable, Iterator
 
 from ..history import Call, History, Json
 from .feeds import compute_feed_deadline
@@ -187,14 +187,18 @@ class UnreadCounts:
             for record_id, values in group_values(it[1:] for it in tombstones).items()
         }
 
-    def list_message_ids(self, call: Call, row: Json) -> list[str]:
-        """Lists others' visible messages after the read position, deleted or not."""
+    def list_message_ids(
+        self, call: Call, row: Json, omitted_ids: Container[str] = ()
+    ) -> list[str]:
+        """Lists the visible messages after the read position, deleted or not, of other senders
+        than the reader and `omitted_ids`."""
         return [
             get_record_id(record)
             for record in self.visible_messages.get((call.account_id, row["conversation_id"]), [])
             if row["read_sequence"] < record["sequence"] <= row["last_sequence"]
             and record["kind"] in ("text", "deleted")
             and record["sender_id"] != call.account_id
+            and record["sender_id"] not in omitted_ids
         ]
 
     def is_earlier_release(self, call: Call) -> bool:
@@ -203,10 +207,17 @@ class UnreadCounts:
 
     def bound_count(self, call: Call, row: Json) -> range:
         """Only a deletion that the reader has not seen can still count, and not in a final read."""
-        message_ids = self.list_message_ids(call, row)
-        live_count = sum(call.end_s < self.deletion_times[it] for it in message_ids)
+        live_count, max_final_count = (
+            sum(
+                call.end_s < self.deletion_times[it]
+                for it in self.list_message_ids(call, row, row.get(name, ()))
+            )
+            for name in ("possibly_withheld_ids", "withheld_ids")
+        )
         if call.is_final:
-            return range(live_count, live_count + 1)
+            return range(live_count, max_final_count + 1)
+        # A withheld message can count while its group's cell is unreachable.
+        message_ids = self.list_message_ids(call, row)
         if self.is_earlier_release(call):
             return range(live_count, row["last_sequence"] - row["read_sequence"] + 1)
         seen_count = sum(

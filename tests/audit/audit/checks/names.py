@@ -22,7 +22,7 @@ def check_titles(history: History) -> Iterator[str]:
     reads = [
         (call, row, sequences.get((row["conversation_id"], row["title"]), 0))
         for call, row in list_rows(history)
-        if row["kind"] == "group"
+        if row["kind"] == "group" and (row["title"] or not row.get("possibly_withheld_ids"))
     ]
     samples = [((it.account_id, row["conversation_id"]), it.end_s, n) for it, row, n in reads]
     samples += [

@@ -284,10 +284,7 @@ fn no_text_of_a_blocked_member_reaches_its_blocker() {
             emoji: Some("💩".into()),
         })
         .unwrap();
-    assert_eq!(
-        blocked.execute(ConversationRequest::SetTitle { conversation_id, title: text() }),
-        Err(ErrorCode::Blocked)
-    );
+
     let post_id = create_post(other, "post", None);
     create_post(blocked, "abuse", Some(post_id));
     cluster.advance_time(10 * DELIVERY_TIME);
@@ -330,6 +327,102 @@ fn no_text_of_a_blocked_member_reaches_its_blocker() {
     let [group, row] = blocker.list_conversations(since, 20).items.try_into().unwrap();
     assert!(has_text(format!("{:?}", group.last_message)));
     assert!(matches!(row.kind, ConversationKind::Direct { peer } if peer.display_name == "abuse"));
+}
+
+/// Returns the title and unread count of the only row of `user`, which a list and a single read agree on.
+fn describe_row(user: TestUser, position: SyncPosition) -> (String, u64) {
+    user.cluster.advance_time(DELIVERY_TIME);
+    let [row] = user.list_conversations(position, 20).items.try_into().unwrap();
+    let single = user.get_conversation(row.conversation_id).unwrap();
+    assert_eq!(Conversation { members: None, ..single }, row);
+    let ConversationKind::Group { title } = row.kind else {
+        panic!("expected a group, got {row:?}")
+    };
+    (title.to_string(), row.unread_count)
+}
+
+#[test]
+fn block_withholds_titles_and_messages_in_both_directions_and_they_are_not_unread() {
+    // The group's cell is that of the reader, the sender or neither.
+    for (creator_index, is_reader_blocking) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
+        let cluster = create_cluster();
+        let users @ [reader, sender, other] = create_users(&cluster);
+        let creator = users[creator_index];
+        let conversation_id = creator.create_conversation(&users, Some("Group")).unwrap();
+        let (account_id, role) = (sender.id, Some(Role::Admin));
+        creator
+            .execute(ConversationRequest::AddMember { conversation_id, account_id, role })
+            .unwrap();
+
+        let set_title = |title: &str| {
+            sender
+                .execute(ConversationRequest::SetTitle { conversation_id, title: title.into() })
+                .unwrap()
+        };
+        let send_texts = |senders: &[TestUser], text: &str| {
+            senders.iter().for_each(|it| _ = it.send_text(conversation_id, text).unwrap())
+        };
+        let set_blocked = |is_blocked| match is_reader_blocking {
+            true => reader.set_blocked(sender, is_blocked),
+            false => sender.set_blocked(reader, is_blocked),
+        };
+        set_title("secret 1");
+        send_texts(&[sender, other], "text");
+        let since = get_cursor(reader);
+        reader.execute(build_row_update(conversation_id, Some(false), None)).unwrap();
+        set_blocked(true);
+        assert_eq!(describe_row(reader, since), (String::new(), 1));
+
+        // A notice has neither a long text nor the senders of a backlog.
+        let stream = reader.subscribe(None);
+        send_texts(&[sender], &"secret ".repeat(100));
+        reader.set_cell_reachable(false);
+        if creator_index > 0 {
+            send_texts(&[other], "text");
+        }
+        reader.set_cell_reachable(true);
+        if creator_index == 0 {
+            send_texts(&[other], "text");
+        }
+        set_title("secret 2");
+        send_texts(&[sender], "secret");
+        cluster.advance_time(10 * DELIVERY_TIME);
+        cluster.move_lease(reader.key.cell);
+        assert_eq!(describe_row(reader, SyncPosition::Newest), (String::new(), 2));
+        assert_eq!(describe_row(other, SyncPosition::Newest).0, "secret 2");
+        let (history, events) = (reader.list_history(conversation_id), stream.take_events());
+        assert_eq!(select_messages(&events).len(), 4);
+        assert!(!format!("{history:?} {events:?}").contains("secret"));
+
+        let since = get_cursor(reader);
+        set_blocked(false);
+        assert_eq!(describe_row(reader, since), ("secret 2".into(), 5));
+    }
+}
+
+#[test]
+fn list_of_an_account_with_a_block_outlasts_the_cell_of_its_group() {
+    let cluster = create_cluster();
+    let [reader, sender, other] = create_users(&cluster);
+    let id = other.create_conversation(&[reader, sender], Some("Group")).unwrap();
+    reader.set_blocked(sender, true);
+    let count_unread = |position| {
+        let page = reader.list_conversations(position, 20);
+        (page.items[0].unread_count, SyncPosition::Since(page.since_cursor))
+    };
+    let mut position = SyncPosition::Newest;
+    // The reader's cell has the sender of a short message only.
+    for (text_length, expected_during_outage) in [(10, 0), (1000, 1)] {
+        sender.send_text(id, &"x".repeat(text_length)).unwrap();
+        cluster.advance_time(10 * DELIVERY_TIME);
+        other.set_cell_reachable(false);
+        let (unread_count, since) = count_unread(position);
+        assert_eq!(unread_count, expected_during_outage);
+        other.set_cell_reachable(true);
+        position = since;
+    }
+    cluster.advance_time(10 * DELIVERY_TIME);
+    assert_eq!(count_unread(position).0, 0);
 }
 
 #[test]
