@@ -77,10 +77,11 @@ impl Retries {
     }
 
     /// Returns the next retry of this pass, and adds the entries that it sorted to `step_cost`.
-    /// [`Self::record_sending`] must follow.
+    /// [`Self::record_sending`] must follow. A topic that `is_held` waits for the next snapshot.
     pub(super) fn take_retry(
         &mut self,
         queue: &Queue,
+        is_held: impl Fn(Topic, CellId) -> bool,
         now: MonotonicTime,
         step_cost: &mut usize,
     ) -> Option<Retry> {
@@ -96,7 +97,9 @@ impl Retries {
             while destination.can_send(now)
                 && let Some((_, topic)) = destination.waiting_topics.pop_first()
             {
-                if let Some(entry) = queue.get_backlog_entry(cell, topic) {
+                if let Some(entry) = queue.get_backlog_entry(cell, topic)
+                    && !is_held(topic, cell)
+                {
                     destination.open_count += 1;
                     let max_bytes = (destination.window_cost * BYTES_PER_COST_UNIT).min(STEP_BYTES);
                     return Some(Retry {

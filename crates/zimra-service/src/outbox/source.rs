@@ -10,8 +10,8 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{CellId, ConversationKey, MonotonicTime, Now};
 use zimra_social::CellState;
-use zimra_social::messaging::Series;
 use zimra_social::messaging::Topic::{Deletion, GroupChange, OwnMessage};
+use zimra_social::messaging::{Series, is_notice_held};
 use zimra_social::outbox::{DeliveryClass, Queue, RemoveEntries, Settle, Topic, Versions};
 
 use super::age::AgeCommits;
@@ -140,7 +140,8 @@ impl Source {
         {
             return true;
         }
-        self.unanswered_cost > get_step_cost(self.class) && self.is_unreachable(destination)
+        is_notice_held(state, topic, destination)
+            || self.unanswered_cost > get_step_cost(self.class) && self.is_unreachable(destination)
     }
 
     /// Returns when this holder read the first entry from `position` on that is neither delivered
@@ -252,14 +253,17 @@ impl Source {
     /// Like [`Self::take_first_attempt`], with a window of its own. It adds its work to `step_cost`.
     pub(super) fn take_retry(
         &mut self,
-        queue: &Queue,
+        state: &CellState,
         now: MonotonicTime,
         step_cost: &mut usize,
     ) -> Option<Delivery> {
         if self.retries.get_unanswered_cost() >= get_window_cost(self.class) {
             return None;
         }
-        self.retries.take_retry(queue, now, step_cost).map(Delivery::Retry)
+        let is_held = |topic, cell| is_notice_held(state, topic, cell);
+        self.retries
+            .take_retry(state.outbox.get_queue(self.class), is_held, now, step_cost)
+            .map(Delivery::Retry)
     }
 
     /// Records that `delivery` has `notice_count` notices of `cost` each, which is at most one for a

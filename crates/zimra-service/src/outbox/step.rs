@@ -53,7 +53,7 @@ impl Step {
             let end_cost = self.cost + get_step_cost(class);
             while self.cost < end_cost {
                 let delivery = if is_retry {
-                    source.borrow_mut().take_retry(queue, now, &mut self.cost)
+                    source.borrow_mut().take_retry(state, now, &mut self.cost)
                 } else {
                     source.borrow_mut().take_first_attempt(now)
                 };

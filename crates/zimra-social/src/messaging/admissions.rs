@@ -1,25 +1,25 @@
 //! Additions to a group that their accounts' cells have yet to confirm, because those were unreachable.
 //!
-//! Safety argument: such an account is in no group's `members`, so it gets no notice, reads nothing and has
-//! no right. Only the list of members, and the decisions about that account, include it. Its confirmation
-//! gives it the records from its addition on, and a refusal ends the addition with a record that it never gets.
+//! Safety argument: such an account is in no group's `members`, so it reads nothing and has no right. The
+//! outbox keeps the group's notices for its cell, and builds them once the account is a member or refused.
+//! So a confirmed one gets all records and events from its addition on, and a refused one none.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use zimra_protocol::api::Role;
-use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::commands::CreateGroup;
 use super::content::Content;
-use super::conversations::Conversations;
+use super::conversations::{Conversations, get_account_bounds};
+use super::create_not_found_error;
 use super::delivery::{Topic, deliver_topic};
 use super::groups::append_change;
 use super::succession::queue_promotion;
 use super::view::{Span, Spans, get_view};
-use super::{FIRST_ACCOUNT, create_not_found_error};
-use crate::{CellState, Effect, Effects, publishing};
+use crate::{CellState, Effect, Effects, outbox, publishing};
 
 /// Whether one account may add another, as the other's cell decides.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,14 +75,24 @@ impl Conversations {
         self.unconfirmed_members.iter().map(|(&(group, account), it)| (group, account, it.adder))
     }
 
+    /// Lists the accounts of `cell`, or else all, whose addition to `group` is unconfirmed, with their spans.
+    pub(super) fn list_unconfirmed_members(
+        &self,
+        group: ConversationKey,
+        cell: Option<CellId>,
+    ) -> impl Iterator<Item = (AccountKey, &[Span])> {
+        let (first, last) = get_account_bounds(cell);
+        let entries = self.unconfirmed_members.range((group, first)..=(group, last));
+        entries.map(|(key, it)| (key.1, it.spans.as_slice())).filter(|it| !it.1.is_empty())
+    }
+
     /// Lists the unconfirmed accounts that the records of `group` show as members.
     pub(super) fn list_unconfirmed_roles(
         &self,
         group: ConversationKey,
     ) -> impl Iterator<Item = (AccountKey, Role)> {
-        let entries = self.unconfirmed_members.range((group, FIRST_ACCOUNT)..);
-        let entries = entries.take_while(move |(key, _)| key.0 == group);
-        entries.filter_map(|(key, it)| Some((key.1, it.get_role()?)))
+        let accounts = self.list_unconfirmed_members(group, None).map(|it| it.0);
+        accounts.filter_map(move |it| Some((it, self.find_recorded_role(group, it)?)))
     }
 
     /// Returns the role that the records of `group` give `account`, whether or not that is confirmed.
@@ -150,6 +160,17 @@ impl Conversations {
     }
 }
 
+/// Returns whether the notice of `topic` for `destination` must wait for a [`ConfirmMember`].
+#[inline]
+pub fn is_notice_held(state: &CellState, topic: outbox::Topic, destination: CellId) -> bool {
+    let conversations = &state.messaging.conversations;
+    let outbox::Topic::Messaging(topic) = topic else { return false };
+    !conversations.unconfirmed_members.is_empty()
+        && topic.get_conversation().is_some_and(|group| {
+            conversations.list_unconfirmed_members(group, Some(destination)).next().is_some()
+        })
+}
+
 /// Queues the confirmation of `account`, which is a founder or the subject of the group's next record.
 pub(super) fn require_confirmation(
     state: &mut CellState,
@@ -209,11 +230,12 @@ fn admit_member(
             conversations.remove_member(conversation, account, sequence, departure_title.clone());
         }
     }
-    if let Ok(view) = get_view(state, conversation, account) {
+    // No outbox entry waits for an account of this cell.
+    if account.cell == state.cell
+        && let Ok(view) = get_view(state, conversation, account)
+    {
         let topic = Topic::Departure(conversation, account);
         deliver_topic(state, topic, view.progress.last_sequence, None, now, effects);
-        if account.cell == state.cell {
-            state.messaging.inboxes.reset_count(account, conversation);
-        }
+        state.messaging.inboxes.reset_count(account, conversation);
     }
 }

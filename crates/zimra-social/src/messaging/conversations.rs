@@ -74,7 +74,7 @@ impl Group {
 }
 
 /// Returns the lowest and the highest key of the accounts of `cell`, or else of all accounts.
-fn get_account_bounds(cell: Option<CellId>) -> (AccountKey, AccountKey) {
+pub(super) fn get_account_bounds(cell: Option<CellId>) -> (AccountKey, AccountKey) {
     let (first, last) = cell.map_or((CellId(0), CellId(u32::MAX)), |cell| (cell, cell));
     (AccountKey { cell: first, index: 0 }, AccountKey { cell: last, index: u32::MAX })
 }

@@ -31,7 +31,7 @@ pub enum Topic {
     /// New records, for the current members. Version 0 announces the conversation itself.
     Records(ConversationKey),
     /// The records up to the departure of a former member, after a forced recovery of its cell, or as
-    /// versions up to 0.3.0 published them. Also all records of an account that has just been confirmed.
+    /// versions up to 0.3.0 published them. Also all records of a local account that has just been confirmed.
     Departure(ConversationKey, AccountKey),
     /// A deletion as versions up to 0.2.0 published it, with the message's sequence number.
     DeletionV1(ConversationKey, u64),
@@ -99,6 +99,13 @@ impl Topic {
         destination: Option<CellId>,
         mut visit: impl FnMut((AccountKey, &[Span])),
     ) {
+        if let Self::Records(group) | Self::Deletion(_, group) | Self::GroupChange(group, _) = self
+            && !conversations.unconfirmed_members.is_empty()
+        {
+            // The notices for their cells are held, so these only make the outbox keep the topic.
+            let members = conversations.list_unconfirmed_members(group, destination);
+            members.filter(|it| it.0.cell != group.get_home_cell()).for_each(&mut visit);
+        }
         match self {
             Self::Records(conversation) => {
                 conversations.list_members(conversation, destination).for_each(visit)

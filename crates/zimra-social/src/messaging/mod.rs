@@ -44,7 +44,7 @@ mod withheld;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
-pub use admissions::{Admission, ConfirmMember, CreateUnconfirmedGroup};
+pub use admissions::{Admission, ConfirmMember, CreateUnconfirmedGroup, is_notice_held};
 pub(crate) use annotations::list_tail_edits;
 pub use annotations::{
     AppendAnnotation, EraseWithEdits, FoundEdits, Reach, get_reach, is_edit_of, is_outdated_error,

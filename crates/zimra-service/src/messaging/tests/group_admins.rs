@@ -148,7 +148,7 @@ fn recovered_cell_of_a_group_learns_of_a_suspension_again() {
 }
 
 #[test]
-fn block_by_a_member_or_of_all_stops_a_title_wherever_the_group_is() {
+fn block_with_all_members_stops_a_title_and_one_withholds_it_wherever_the_group_is() {
     for homes in [[LAGOS, LIMA], [LIMA, LAGOS], [LIMA, DHAKA]] {
         let cluster = create_cluster();
         let (creator, [admin, blocker], conversation_id) = create_group(&cluster, homes);
@@ -164,14 +164,18 @@ fn block_by_a_member_or_of_all_stops_a_title_wherever_the_group_is() {
         assert_eq!(get_error(&accepted), None, "the creator has no block with the admin");
         creator.leave_group(conversation_id);
         assert_eq!([&refused, &accepted].map(get_error), [Some(ErrorCode::Blocked), None]);
-        let kind = blocker.get_conversation(conversation_id).unwrap().kind;
-        assert_eq!(kind, ConversationKind::Group { title: "Accepted".into() });
+        let assert_titles = |expected: [&str; 2]| {
+            let kinds =
+                [admin, blocker].map(|it| it.get_conversation(conversation_id).unwrap().kind);
+            assert_eq!(kinds, expected.map(|it| ConversationKind::Group { title: it.into() }));
+        };
+        assert_titles(["Accepted", ""]);
         admin.set_blocked(blocker, false);
         cluster.advance_time(MAX_LAG);
         assert_eq!([&refused, &later].map(get_error), [Some(ErrorCode::Blocked), None]);
         admin.set_role(conversation_id, creator, Role::Member).unwrap();
         blocker.set_blocked(admin, true);
-        let result = cluster.execute_request(&build_change("Unwanted"));
-        assert_eq!(result.unwrap_err().code, ErrorCode::Blocked);
+        cluster.execute_request(&build_change("Unwanted")).unwrap();
+        assert_titles(["Unwanted", ""]);
     }
 }

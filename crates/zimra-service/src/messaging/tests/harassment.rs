@@ -84,7 +84,8 @@ fn block_hides_all_requests_of_a_stranger_and_no_accepted_conversation() {
     let since = get_cursor(user);
     user.set_blocked(stranger, true);
     cluster.move_lease(user.key.cell);
-    assert_eq!(list_states(user, since), [Hidden; 2]);
+    // The accepted group loses its title.
+    assert_eq!(list_states(user, since), [Active, Hidden, Hidden]);
     assert_eq!(list_states(user, SyncPosition::Newest), [Active; 2]);
     let list = ConversationRequest::ListConversationsInState {
         state: Hidden,
