@@ -39,6 +39,9 @@ have a gap, and during a stepwise purge a tombstone uncovers the old tree's valu
 The cell may name three satellites that are long gone. If no holder is current, it probes the others, and makes the one with the best copy its candidate. `zimra recover` does the
 same search before it writes tombstones. Adopting the newest list that a holder has stored was rejected: two lost histories can have lists with the same number.
 
+A recovered cell asks its holders for the erasures of the batches that it has lost. Replacing a silent holder ended that wait, and the holder later dropped its copy with a deletion that only it had applied.
+Waiting for it would keep a partition under-replicated for good. So the cell keeps each range of lost versions, and a former holder reports its erasures within them before a drop. The cell deletes only those that are still live.
+
 ## What went wrong on the way
 
 - **A probe of a silent holder takes 5 s, longer than the simulator's leases.** Its result therefore travels by a call to the cell.

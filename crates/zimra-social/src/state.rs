@@ -77,6 +77,8 @@ pub struct CellState {
     pub shown_counts: engagement::ShownCounts,
     /// The reply links that are removed, and that the holder has yet to erase.
     pub removed_reply_links: Table<publishing::ReplyLink, ()>,
+    /// By partition and end of a range of lost archive versions, its start. A former holder can still have its erasures.
+    pub lost_batch_starts: Table<(u32, u64), u64>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -148,6 +150,7 @@ checkpoint_fields!(CellState {
     messaging.conversations.unconfirmed_members,
     messaging.inboxes.withheld.blocks,
     messaging.inboxes.withheld.recounts,
+    lost_batch_starts,
 });
 
 impl CellState {
@@ -180,6 +183,7 @@ impl CellState {
             reported_files: Table::default(),
             shown_counts: Default::default(),
             removed_reply_links: Table::default(),
+            lost_batch_starts: Table::default(),
         }
     }
 

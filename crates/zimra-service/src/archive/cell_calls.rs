@@ -4,6 +4,7 @@ use zimra_protocol::{CellId, Error, MediaName};
 use zimra_social::define_requests;
 use zimra_social::streams::{RecordId, RecordProbe, ReplaceHolder};
 
+use super::lost_erasures::{ReportErasures, delete_live_records};
 use super::media::{FindDeletedMedia, find_deleted_media};
 use super::obsolete_copies::{CheckCopy, CopyUse, check_copy};
 use super::reader::ArchiveRead;
@@ -16,6 +17,7 @@ define_requests! {
         ReplaceHolder -> (),
         CheckCopy -> CopyUse,
         FindDeletedMedia -> Vec<MediaName>,
+        ReportErasures -> (),
     }
 }
 
@@ -36,6 +38,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::FindDeletedMedia(call) => {
             find_deleted_media(service, cell, call).map(CellReply::FindDeletedMedia)
+        }
+        CellCall::ReportErasures(call) => {
+            Box::pin(delete_live_records(service, cell, call)).await.map(CellReply::ReportErasures)
         }
         CellCall::CheckCopy(call) => {
             Box::pin(check_copy(service, call)).await.map(CellReply::CheckCopy)

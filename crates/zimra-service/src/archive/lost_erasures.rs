@@ -1,15 +1,19 @@
 //! After a forced recovery, asks a partition's holders for the batches and erasures that the cell has lost.
 
+use std::ops::Range;
+
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use zimra_protocol::{CellId, Error};
-use zimra_social::recovery::RepeatErasures;
-use zimra_social::streams::SealBatch;
+use zimra_social::recovery::{DeleteRecords, RepeatErasures, build_deletion};
+use zimra_social::streams::{RecordId, SealBatch};
 
 use super::PartitionId;
 use super::calls::{BACKGROUND_OPTIONS, FindErasures, call_holder, probe_copy};
 use super::candidates::{SearchScope, probe_other_copies};
 use super::early_erasures::merge_first_erasures;
+use super::reader::MAX_RECORDS_PER_CALL;
 use crate::Service;
 use crate::messaging::erase_edited_messages;
 
@@ -52,6 +56,50 @@ pub(super) async fn repeat_lost_erasures(service: &Service, id: PartitionId) -> 
         crate::recovery::start_pending_work(service, id.cell);
     }
     Ok(())
+}
+
+/// Asks a cell to delete those of the records that are live. A former holder has their lost erasures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportErasures(Vec<RecordId>);
+
+/// Reports the erasures within `versions` that this satellite's copy has. It was silent while the
+/// holders reported theirs, and is about to drop that copy.
+pub(super) async fn report_erasures(
+    service: &Service,
+    id: PartitionId,
+    mut versions: Range<u64>,
+) -> Result<(), Error> {
+    loop {
+        let call = FindErasures { partition: id, versions: versions.clone() };
+        let reply =
+            call_holder(service, id, service.address.satellite, call, BACKGROUND_OPTIONS).await?;
+        let Some(manifest) = merge_first_erasures(reply.into_iter()) else { return Ok(()) };
+        for ids in manifest.erasures.chunks(MAX_RECORDS_PER_CALL) {
+            service
+                .call_cell_with(id.cell, ReportErasures(ids.to_vec()), BACKGROUND_OPTIONS)
+                .await?;
+        }
+        versions.start = manifest.version + 1;
+    }
+}
+
+/// Runs on the holder of `cell`. Other holders have usually reported the same erasures.
+pub(super) async fn delete_live_records(
+    service: &Service,
+    cell: CellId,
+    ReportErasures(ids): &ReportErasures,
+) -> Result<(), Error> {
+    let now = service.host.get_time().wall;
+    let (ids, ranges): (Vec<_>, Vec<_>) = {
+        let state = service.host.read_cell(cell)?;
+        let find_range =
+            |&id: &RecordId| Some((id, (build_deletion(&state, id, now)?.0, id.1..=id.1)));
+        ids.iter().filter_map(find_range).unzip()
+    };
+    let records = ids.into_iter().zip(service.read_ranges(cell, &ranges).await?);
+    let live = records.filter(|(_, records)| records.iter().any(|it| it.1.get_payload().is_some()));
+    let ids = Box::pin(erase_edited_messages(service, cell, live.map(|it| it.0).collect())).await?;
+    service.propose_command(cell, DeleteRecords { ids, now }).await
 }
 
 /// Asks for the partitions of `cell` whose every stream a forced recovery may have lost. One that a

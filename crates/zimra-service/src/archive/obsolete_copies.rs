@@ -8,7 +8,7 @@
 //! count, and that call either cancels the drop or finds version 0.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, MonotonicTime, SatelliteId, WorkClass, WriteKind};
+use zimra_social::recovery::list_reported_versions;
 use zimra_social::streams::get_seal_time;
 
 use super::PartitionId;
@@ -23,6 +24,7 @@ use super::audit::{get_audit_interval, start_probe};
 use super::calls::{BACKGROUND_OPTIONS, probe_copy, run_holder_job};
 use super::holder::{HolderError, StoredPartition};
 use super::layout::encode_entry;
+use super::lost_erasures::report_erasures;
 use super::placement::Placement;
 use crate::{CallOptions, Service};
 
@@ -39,14 +41,14 @@ pub struct CheckCopy {
 }
 
 /// The result of [`CheckCopy`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyUse {
     /// The satellite is a holder or the candidate.
     Member,
     /// The copy may have something that the holders lack.
     Source,
-    /// The copy is to be dropped.
-    Obsolete { has_missed_erasure: bool },
+    /// The copy is to be dropped, once it has reported its erasures within `lost_versions`.
+    Obsolete { has_missed_erasure: bool, lost_versions: Vec<Range<u64>> },
 }
 
 /// The partitions that a satellite's store may have.
@@ -100,7 +102,7 @@ pub(super) fn get_check_interval(service: &Service) -> Duration {
 /// Runs on the cell's holder.
 pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<CopyUse, Error> {
     let &CheckCopy { partition: id, satellite, stored_version } = call;
-    let (partition, placement) = {
+    let (partition, placement, lost_versions) = {
         let state = service.host.read_cell(id.cell)?;
         let (streams, placement) = (&state.streams, id.get_placement(service, &state));
         let partition = streams.get_partition(id.number).cloned().unwrap_or_default();
@@ -114,7 +116,9 @@ pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<Co
         {
             return Ok(CopyUse::Source);
         }
-        (partition, placement)
+        let lost_versions =
+            list_reported_versions(&state, id.number).filter(|it| stored_version < it.end);
+        (partition, placement, Vec::from_iter(lost_versions))
     };
     if partition.version > 0 {
         let probes = placement.holders.map(|it| probe_copy(service, id, it, partition.version));
@@ -123,7 +127,10 @@ pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<Co
             return Ok(CopyUse::Source);
         }
     }
-    Ok(CopyUse::Obsolete { has_missed_erasure: stored_version < partition.erasure_version })
+    Ok(CopyUse::Obsolete {
+        has_missed_erasure: stored_version < partition.erasure_version,
+        lost_versions,
+    })
 }
 
 /// Asks the cell of each copy whose check is due. Only one task of a satellite may call it.
@@ -159,10 +166,15 @@ async fn drop_if_obsolete(
             return None;
         }
         CopyUse::Source => return None,
-        CopyUse::Obsolete { has_missed_erasure: true } if stored_version > 0 => {
-            WriteKind::ErasureSince(get_seal_time(stored_version))
+        CopyUse::Obsolete { has_missed_erasure, lost_versions } => {
+            for versions in lost_versions {
+                report_erasures(service, partition, versions).await.ok()?;
+            }
+            match has_missed_erasure && stored_version > 0 {
+                true => WriteKind::ErasureSince(get_seal_time(stored_version)),
+                false => WriteKind::Erasure,
+            }
         }
-        CopyUse::Obsolete { .. } => WriteKind::Erasure,
     };
     let is_unclaimed = move |copies: &BTreeMap<_, RegisteredCopy>| {
         copies.get(&partition).is_some_and(|copy| copy.check_time == check_time)

@@ -13,7 +13,7 @@ use crate::media::DeleteMedia;
 use crate::messaging::{EraseMessage, list_tail_edits};
 use crate::publishing::{DeletePost, start_post_recount};
 use crate::streams::{RecordId, RecordRef, StreamId, StreamKey, Streams};
-use crate::{CellState, Command, Effects, Table};
+use crate::{CellState, Command, Effects, Rules, Table};
 
 /// The ranges of archive versions that belong to no batch of the cell's log.
 #[derive(Default)]
@@ -105,10 +105,15 @@ pub(super) fn repeat_erasures(
     effects: &mut Effects,
 ) {
     let RepeatErasures { partition, versions, erasures, now } = command;
-    let ends = &mut state.streams.gaps.lost_batches.ends;
-    let Some(end) = ends.remove(&(partition, versions.start)) else { return };
+    let Some(end) = state.streams.gaps.lost_batches.ends.remove(&(partition, versions.start))
+    else {
+        return;
+    };
+    if state.clock.get_rules() >= Rules::V0_6 && state.streams.get_partition(partition).is_some() {
+        state.lost_batch_starts.get_or_insert_with((partition, end), || versions.start);
+    }
     if versions.end < end {
-        ends.insert((partition, versions.end), end);
+        state.streams.gaps.lost_batches.ends.insert((partition, versions.end), end);
     }
     let streams = BTreeSet::from_iter(erasures.iter().map(|&(stream, _)| stream));
     delete_records(state, DeleteRecords { ids: erasures, now }, effects);
@@ -129,23 +134,41 @@ pub(super) fn delete_records(
         edits.into_iter().flatten().map(move |edit| (stream, edit))
     }));
     for (stream, sequence) in ids.into_iter().chain(edits) {
-        let (key, command): (_, Command) = match stream.to_conversation(state.cell) {
-            Some(conversation) => {
-                (conversation.into(), EraseMessage { conversation, sequence, now }.into())
-            }
-            None if stream.is_post_list() => {
-                let author = AccountKey { cell: state.cell, index: stream.owner };
-                let post = PostKey { author, sequence: sequence as u32 };
-                (StreamKey::Posts(author), DeletePost(post).into())
-            }
-            None => match stream.to_media_name(sequence) {
-                Some(name) => (state.get_media_stream(name), DeleteMedia(vec![name]).into()),
-                None => continue,
-            },
-        };
-        // A recovery may have lost the record too, and no holder could apply its erasure.
-        if state.streams.has_record(key, sequence) {
+        if let Some((_, command)) = build_deletion(state, (stream, sequence), now) {
             state.dispatch_command(command, effects).expect("no deletion is refused");
         }
     }
+}
+
+/// Returns the stream of a record, and the command that deletes it, if it is a message, post or file of the cell.
+pub fn build_deletion(
+    state: &CellState,
+    (stream, sequence): RecordId,
+    now: Timestamp,
+) -> Option<(StreamKey, Command)> {
+    let (key, command) = match stream.to_conversation(state.cell) {
+        Some(conversation) => {
+            (conversation.into(), EraseMessage { conversation, sequence, now }.into())
+        }
+        None if stream.is_post_list() => {
+            let author = AccountKey { cell: state.cell, index: stream.owner };
+            let post = PostKey { author, sequence: sequence as u32 };
+            (StreamKey::Posts(author), DeletePost(post).into())
+        }
+        None => {
+            let name = stream.to_media_name(sequence)?;
+            (state.get_media_stream(name), DeleteMedia(vec![name]).into())
+        }
+    };
+    // A recovery may have lost the record too, and no holder could apply its erasure.
+    state.streams.has_record(key, sequence).then_some((key, command))
+}
+
+/// Lists the ranges of lost versions of `partition` that its holders have reported.
+pub fn list_reported_versions(
+    state: &CellState,
+    partition: u32,
+) -> impl Iterator<Item = Range<u64>> {
+    let ranges = state.lost_batch_starts.range((partition, 0)..=(partition, u64::MAX));
+    ranges.map(|(&(_, end), &start)| start..end)
 }

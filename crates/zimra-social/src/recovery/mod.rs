@@ -17,7 +17,9 @@ use std::ops::{Range, RangeInclusive};
 
 pub(crate) use announcements::apply_notices;
 pub use announcements::{AnnounceRecovery, Announcements, RecoveryNotice};
-pub use lost_batches::{DeleteRecords, LostBatches, RepeatErasures};
+pub use lost_batches::{
+    DeleteRecords, LostBatches, RepeatErasures, build_deletion, list_reported_versions,
+};
 pub use lost_records::ReserveVersions;
 use serde::{Deserialize, Serialize};
 

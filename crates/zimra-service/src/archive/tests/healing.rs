@@ -450,6 +450,34 @@ fn deletion_that_only_the_lost_assignments_have_applied_is_repeated() {
 }
 
 #[test]
+fn deletion_that_only_a_silent_and_replaced_holder_has_applied_is_repeated_when_it_returns() {
+    let cluster = create_cluster();
+    let chat = start_chat(&cluster, &["known", "secret", "kept"]);
+    let recover_cell = cluster.prepare_forced_recovery(chat.user.key.cell);
+    chat.delete_message(1).unwrap();
+    chat.archive_texts(&[]);
+    chat.cut_off(&chat.holders[1..]);
+    chat.delete_message(2).unwrap();
+    cluster.advance_time(Duration::from_secs(15));
+    assert_eq!(chat.count_copies("secret"), 2);
+    chat.set_reachable_holders(&[1, 2]);
+    chat.cut_off(&chat.holders[..1]);
+    recover_cell();
+    chat.cut_off(&chat.holders[..1]);
+    cluster.advance_time(2 * HEALING_TIME);
+    assert!(!chat.get_holders().contains(&chat.holders[0]));
+    assert_eq!(chat.read_history().unwrap(), "- secret kept");
+    let events = chat.user.subscribe(None);
+    chat.set_reachable_holders(&[0, 1, 2]);
+    cluster.advance_time(AUDIT_TIME + DROP_TIME);
+    let chat = Chat { holders: chat.get_holders(), ..chat };
+    assert_eq!(chat.list_copies(), BTreeSet::from(chat.holders));
+    assert_eq!(["known", "secret", "kept"].map(|text| chat.count_copies(text)), [0, 0, 3]);
+    assert_eq!(chat.read_history().unwrap(), "- - kept");
+    assert_eq!(events.take_events().len(), 1, "only the unknown deletion is an event");
+}
+
+#[test]
 fn recover_replaces_the_records_of_three_retired_holders() {
     let cluster = create_cluster();
     let chat = start_chat(&cluster, &["first"]);
