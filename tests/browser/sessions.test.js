@@ -151,6 +151,27 @@ test("sessions", async (suite) => {
     },
   );
 
+  await suite.test("a deletion after a revocation discards unsent text", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openWithUnsentPost(context, amara);
+    const { token } = await amara.callApi("POST", "/sessions", {
+      handle: amara.handle,
+      password: PASSWORD,
+    });
+    await amara.sendRequest("DELETE", `/sessions/${amara.credentials.session_id}`);
+    await page.getByText("are sent when you sign in").waitFor();
+    assert.match(await readStorage(page), /unsent secret/);
+    assert.ok(!(await readStorage(page)).includes(amara.credentials.token));
+    const response = await fetch(`${cluster.url}/v1/accounts/me`, {
+      method: "DELETE",
+      headers: { Authorization: `Bearer ${token}` },
+      body: JSON.stringify({ password: PASSWORD }),
+    });
+    assert.equal(response.status, 204);
+    await page.reload();
+    await page.waitForFunction("!JSON.stringify(localStorage).includes('unsent secret')");
+  });
+
   await suite.test("a password change whose reply was lost succeeds on repeat", async (context) => {
     const page = await openScreen(context, await signUp("amara"), "settings");
     await page.route("**/password", (route) => route.fetch().then(() => route.abort()), {

@@ -14,7 +14,7 @@ import {
 import {reportDeliveries} from "./positions.js";
 import {keepScrollPosition, recordVisit} from "./scroll.js";
 import {credentials, replaceCredentials, sessionSignal, showCodeReminder} from "./session.js";
-import {handleRevocation, sendRevocations} from "./sign-out.js";
+import {handleRevocation, sendRevocations, watchDeletions} from "./sign-out.js";
 import {findView, loadView, preloadViews} from "./view-loader.js";
 import {renderList} from "./views/components.js";
 import {renderSignIn} from "./views/sign-in.js";
@@ -104,6 +104,7 @@ addEventListener("unhandledrejection", event => {
 });
 
 sendRevocations();
+watchDeletions();
 if (credentials) {
 	sessionSignal.addEventListener("abort", showSignIn);
 	addEventListener("hashchange", showScreen, {signal: sessionSignal});

@@ -21,8 +21,7 @@ export const outboxChanged = new Emitter();
 export const entryAcknowledged = new Emitter();
 
 const ownerId = `${credentials?.account_id}`;
-/** @type {StoredMap<OutboxEntry>} */
-const entries = new StoredMap(`outbox.${ownerId}`);
+const entries = openOutbox(ownerId);
 /** @type {StoredMap<{account_id: string, handle: string}>} */
 const owners = new StoredMap("outbox-owner");
 const flushingTargets = new Set();
@@ -66,10 +65,19 @@ export function removeEntry(key) {
 	outboxChanged.emit();
 }
 
-export function clearOutbox() {
-	entries.values().forEach(entry => entry.files?.forEach(removeStoredFile));
-	entries.clear();
-	owners.delete(ownerId);
+export function clearOutbox(id = ownerId) {
+	const outbox = openOutbox(id);
+	outbox.values().forEach(entry => entry.files?.forEach(removeStoredFile));
+	outbox.clear();
+	owners.delete(id);
+}
+
+/**
+ * @param {string} id An account's id.
+ * @returns {StoredMap<OutboxEntry>}
+ */
+export function openOutbox(id) {
+	return new StoredMap(`outbox.${id}`);
 }
 
 /**
@@ -81,7 +89,7 @@ export function migrateOutbox(account_id, handle) {
 	const earlier = owners.values().filter(owner => owner.handle === handle);
 	for (const id of [ownerId, ...earlier.map(owner => owner.account_id)]) {
 		if (id === account_id) continue;
-		const [source, destination] = [id, account_id].map(it => new StoredMap(`outbox.${it}`));
+		const [source, destination] = [id, account_id].map(openOutbox);
 		source.values().forEach(entry => destination.set(entry.key, entry));
 		source.clear();
 		owners.delete(id);
