@@ -38,7 +38,7 @@ fn busy_owner_loses_power_and_no_write_fails() {
 #[should_panic(expected = "failed writes")]
 fn owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails() {
     let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
-    let loads = (0..8).map(|seed| simulate_load(LoadScenario::OwnerPowerLoss, seed, options));
+    let loads = (0..16).map(|seed| simulate_load(LoadScenario::OwnerPowerLoss, seed, options));
     // Failed writes are reported before any other violation of any seed.
     let loads = Vec::from_iter(loads.inspect(|load| {
         assert!(!load.report.violations.iter().any(|it| it.starts_with("failed writes")), "{load}")
