@@ -5,8 +5,8 @@
 //! whatever its size. So rounds are `commit_interval_ms` apart, and a command that no user waits for
 //! joins the next round or heartbeat. After an idle interval, a command does not wait.
 //!
-//! A request has one such batching delay. Its later commands wait only while the last round is likely
-//! to be in flight.
+//! A request has one such batching delay. Its later commands start a round at once, unless rounds have
+//! lately been so frequent that one is always in flight.
 //!
 //! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
 //! one's entries arrive, so that both share a sync. Cores that share a thread start their rounds
@@ -36,8 +36,10 @@ const BACKGROUND_IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const EARLIEST_ROUND_PERCENT: u32 = 60;
 /// The part of its interval for which a round waits for such a sync, if the last round shared one.
 const LATEST_ROUND_PERCENT: u32 = 130;
-/// The part of its interval after which a round with an [`Urgency::Continuation`] starts.
+/// The least mean time between rounds with an [`Urgency::Continuation`], as a part of the interval.
 const CONTINUATION_ROUND_PERCENT: u32 = 40;
+/// The number of rounds by which they may be ahead of that rate.
+const CONTINUATION_BURST_COUNT: u32 = 4;
 
 /// Who waits for a command.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +93,8 @@ pub(crate) struct Proposals {
     /// The highest of the queued commands.
     urgency: Urgency,
     last_round_at: MonotonicTime,
+    /// When the token bucket of all rounds next allows one for an [`Urgency::Continuation`].
+    next_continuation_at: MonotonicTime,
     was_sync_shared: bool,
     in_flight: FxHashMap<ProposalId, (LeaseNumber, Waiter)>,
 }
@@ -150,9 +154,10 @@ impl Proposals {
         if self.urgency == Urgency::Background && self.queued_bytes < FULL_ROUND_BYTES {
             return Some(next_heartbeat.min(self.last_round_at + BACKGROUND_IDLE_INTERVAL));
         }
-        let percent = if self.urgency == Urgency::Continuation {
-            CONTINUATION_ROUND_PERCENT
-        } else if engine.has_log_batch() || next_heartbeat <= now {
+        if self.urgency == Urgency::Continuation {
+            return Some(self.next_continuation_at);
+        }
+        let percent = if engine.has_log_batch() || next_heartbeat <= now {
             EARLIEST_ROUND_PERCENT
         } else if self.was_sync_shared {
             LATEST_ROUND_PERCENT
@@ -175,13 +180,22 @@ impl Proposals {
 
     /// Makes all commands of the turn at `now` due. Returns whether any is queued.
     pub(crate) fn join_round(&mut self, now: MonotonicTime, round: Round) -> bool {
-        (self.last_round_at, self.was_sync_shared) = (now, round != Round::Started(false));
+        self.record_round(now);
+        self.was_sync_shared = round != Round::Started(false);
         !self.queued.is_empty()
+    }
+
+    fn record_round(&mut self, now: MonotonicTime) {
+        if std::mem::replace(&mut self.last_round_at, now) != now {
+            let interval = self.round_interval * CONTINUATION_ROUND_PERCENT / 100;
+            let earliest = now - interval * CONTINUATION_BURST_COUNT;
+            self.next_continuation_at = self.next_continuation_at.clamp(earliest, now) + interval;
+        }
     }
 
     /// Makes the queued commands due in this turn, so that they precede a transfer of their lease.
     pub(crate) fn expedite_round(&mut self) {
-        self.last_round_at = MonotonicTime::default();
+        (self.last_round_at, self.next_continuation_at) = Default::default();
     }
 
     /// Gives the due commands to the engine. Returns whether it refused any, which wakes a task.
@@ -198,8 +212,9 @@ impl Proposals {
             counters.commit_rounds.increment();
             self.was_sync_shared = engine.has_log_batch();
         }
-        let Proposals { queued, queued_bytes, urgency, last_round_at, in_flight, .. } = self;
-        (*queued_bytes, *urgency, *last_round_at) = (0, Urgency::Background, now);
+        self.record_round(now);
+        let Proposals { queued, queued_bytes, urgency, in_flight, .. } = self;
+        (*queued_bytes, *urgency) = (0, Urgency::Background);
         let mut is_any_refused = false;
         for (group, command, mut waiter) in queued.drain(..) {
             waiter.finish_stage(WriteStage::Batching, now, counters);
@@ -255,7 +270,26 @@ mod tests {
             ));
             proposals.get_round_deadline(to_time(101), &engine).unwrap()
         });
-        assert_eq!(deadlines, [300, 110, 104, 104].map(to_time));
+        assert_eq!(deadlines, [300, 110, 88, 88].map(to_time));
+    }
+
+    #[test]
+    fn continuation_waits_only_after_a_burst_of_rounds() {
+        let (mut proposals, engine) = create_proposals();
+        let mut now = to_time(100);
+        drop(proposals.queue_command(
+            now,
+            GroupId::Directory(0),
+            Bytes::new(),
+            Urgency::Continuation,
+        ));
+        let waits_ms = [(); 8].map(|()| {
+            let queued_at = now + Duration::from_millis(1);
+            now = proposals.get_round_deadline(queued_at, &engine).unwrap().max(queued_at);
+            proposals.join_round(now, Round::Started(false));
+            (now - queued_at).as_millis()
+        });
+        assert_eq!(waits_ms, [0, 0, 0, 0, 0, 2, 3, 3]);
     }
 
     #[test]
