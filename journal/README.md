@@ -17,6 +17,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 
 ## Scale and limits
 
+- [Where the time goes](where-the-time-goes.md)
 - [The whole peak on many machines](whole-peak.md)
 - [Many machines](many-machines.md)
 - [Roofline of the five main operations](roofline.md)
@@ -33,6 +34,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [City gateways](city-gateways.md)
 - [Retiring satellites: a slot table without consensus](slot-table.md)
 - [Cells among slots that stay vacant](cells-among-vacant-slots.md)
+- [Displaced owners](displaced-owners.md)
 
 ## Replication and failover
 
@@ -87,7 +89,6 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [An aggregator for post notices](notice-aggregator.md)
 - [The tail of a first load](first-load.md)
 - [Likes: gathered in the liker's cell, and counted in cached bodies](likes-and-counts.md)
-- [Counts that never go backward](counts-that-never-go-backward.md)
 
 ## Accounts and safety
 
@@ -148,6 +149,8 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Rolling upgrades](rolling-upgrades.md)
 - [The operator's map](operator-map.md)
 - [The web client's sessions, offline start and screens](web-client.md)
+- [Finding the slow request and the busy account](request-diagnosis.md)
+- [A backup of a running cluster](online-backup.md)
 
 ## Tests and benchmarks
 

@@ -261,6 +261,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A failover under load took over 2 s (K35)](late-failover-under-load.md)
 - [A busy successor passed for one with a slow link](late-turns-passed-for-a-slow-link.md)
 - [A learner deleted the last copy of a cell](learner-deletes-the-last-copy.md)
+- [A call that was sent just before a restart waited for its deadline](lost-call-waited-for-its-deadline.md)
 - [A failover during a send let an unreachable cell fail the whole list](open-intent-failed-a-list.md)
 - [A partition between two of three hosts stopped the calls between their cells](partition-between-two-hosts.md)
 - [Active rows became `unavailable` at a failover](previews-lost-at-a-failover.md)
