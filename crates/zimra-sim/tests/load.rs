@@ -1,5 +1,7 @@
 //! Each load scenario passes with its measured capacity, and replays exactly.
 
+use std::sync::LazyLock;
+
 use clap::ValueEnum;
 use zimra_sim::{LoadOptions, LoadScenario, simulate_load};
 
@@ -34,16 +36,60 @@ fn busy_owner_loses_power_and_no_write_fails() {
     assert_seed_passes(LoadScenario::OwnerPowerLoss, 5);
 }
 
+/// The classes of violations after a power loss at 70% of the capacity. Each has its own test, so that
+/// an expected failure hides no other class.
+#[derive(PartialEq)]
+enum ViolationClass {
+    FailedWrites,
+    /// Refusals or a high latency, 10 s or more after the power loss.
+    SlowRecovery,
+    Other,
+}
+
+fn classify_violation(violation: &str) -> ViolationClass {
+    let is_refusal_after_incident = violation.starts_with(r#"errors: {"Overloaded": "#)
+        && !violation.contains(',')
+        && !violation.contains("in seconds 0..");
+    if violation.starts_with("failed writes: ") {
+        ViolationClass::FailedWrites
+    } else if violation.starts_with("latency: ") || is_refusal_after_incident {
+        ViolationClass::SlowRecovery
+    } else {
+        ViolationClass::Other
+    }
+}
+
+/// Lists the seed and text of each violation of `class` in seeds 0-15, which are simulated once.
+fn list_violations_at_70_percent(class: &ViolationClass) -> Vec<&'static (u64, String)> {
+    static VIOLATIONS: LazyLock<Vec<(u64, String)>> = LazyLock::new(|| {
+        let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
+        let list_violations = |seed| {
+            let load = simulate_load(LoadScenario::OwnerPowerLoss, seed, options);
+            load.report.violations.into_iter().map(move |violation| (seed, violation))
+        };
+        map_seeds(list_violations).into_iter().flatten().collect()
+    });
+    VIOLATIONS.iter().filter(|(_, violation)| classify_violation(violation) == *class).collect()
+}
+
 #[test]
-#[should_panic(expected = "failed writes")]
+#[should_panic(expected = "writes have failed")]
 fn owner_at_70_percent_of_its_capacity_loses_power_and_no_write_fails() {
-    let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
-    let loads = (0..16).map(|seed| simulate_load(LoadScenario::OwnerPowerLoss, seed, options));
-    // Failed writes are reported before any other violation of any seed.
-    let loads = Vec::from_iter(loads.inspect(|load| {
-        assert!(!load.report.violations.iter().any(|it| it.starts_with("failed writes")), "{load}")
-    }));
-    loads.iter().for_each(|load| assert!(load.report.violations.is_empty(), "{load}"));
+    let violations = list_violations_at_70_percent(&ViolationClass::FailedWrites);
+    assert!(violations.is_empty(), "writes have failed: {violations:#?}");
+}
+
+#[test]
+#[should_panic(expected = "service is not normal")]
+fn owner_at_70_percent_of_its_capacity_loses_power_and_service_is_normal_after_10_s() {
+    let violations = list_violations_at_70_percent(&ViolationClass::SlowRecovery);
+    assert!(violations.is_empty(), "service is not normal: {violations:#?}");
+}
+
+#[test]
+fn owner_at_70_percent_of_its_capacity_loses_power_and_every_other_check_passes() {
+    let violations = list_violations_at_70_percent(&ViolationClass::Other);
+    assert!(violations.is_empty(), "{violations:#?}");
 }
 
 #[test]
@@ -120,8 +166,13 @@ fn describe_failures(
         let failures = runs.filter(|load| load.report.violations.iter().any(|it| is_counted(it)));
         String::from_iter(failures.map(|load| format!("{load}\n")))
     };
+    map_seeds(describe_seed).concat()
+}
+
+/// Returns the results of `simulate_seed` for seeds 0-15, each of which has a thread.
+fn map_seeds<T: Send>(simulate_seed: impl Fn(u64) -> T + Copy + Send) -> Vec<T> {
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..16).map(|seed| scope.spawn(move || describe_seed(seed))));
+        let threads = Vec::from_iter((0..16).map(|seed| scope.spawn(move || simulate_seed(seed))));
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     })
 }
