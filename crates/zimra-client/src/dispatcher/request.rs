@@ -280,15 +280,25 @@ impl<R: ReplySender> PendingRequest<R> {
             });
             self.transmit_attempt(satellite, context);
         }
-        self.next_attempt_at = context.now.monotonic + self.get_hedge_delay();
+        self.next_attempt_at = context.now.monotonic + self.get_hedge_delay(context);
         self.is_probed = false;
     }
 
-    fn get_hedge_delay(&self) -> Duration {
+    fn get_hedge_delay<N: Network>(&self, context: &Context<N>) -> Duration {
         let active_count = self.list_active_satellites().count().max(1) as u32;
+        let find_slow_delay = || {
+            let estimators = self.list_active_satellites().map(|it| context.pool.get_estimator(it));
+            estimators.map(|it| 2 * it.get_response_timeout()).max().filter(|it| *it > HEDGE_DELAY)
+        };
         match active_count {
             _ if self.hashes_password => PASSWORD_HEDGE_DELAY * active_count,
             _ if self.transfers_part => PART_HEDGE_DELAY * active_count,
+            // A read has no time limit that a slow satellite's neighbour could help to keep.
+            _ if !self.is_write
+                && let Some(delay) = find_slow_delay() =>
+            {
+                delay * active_count
+            }
             2 => SECOND_HEDGE_DELAY,
             _ => HEDGE_DELAY * active_count,
         }
@@ -357,7 +367,7 @@ impl<R: ReplySender> PendingRequest<R> {
             self.trace_attempt(satellite, None);
             // A satellite that has just completed a slow handshake is alive.
             self.next_attempt_at =
-                self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay());
+                self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay(context));
             self.is_probed = false;
             if self.transmission_count > 1 {
                 self.trace.retry_count += 1;

@@ -43,7 +43,7 @@ impl RoundTripEstimator {
     pub(super) fn try_start_ping(&mut self, now: MonotonicTime) -> bool {
         let is_due = self.ping_sent_at.is_none() && now >= self.next_ping_at;
         if is_due {
-            (self.ping_sent_at, self.next_ping_at) = (Some(now), now + MIN_RESPONSE_TIMEOUT);
+            (self.ping_sent_at, self.next_ping_at) = (Some(now), now + self.get_response_timeout());
         }
         is_due
     }

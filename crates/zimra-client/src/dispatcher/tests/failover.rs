@@ -199,6 +199,23 @@ fn slow_satellite_is_hedged_only_until_it_answers() {
 }
 
 #[test]
+fn reads_from_a_satellite_that_is_known_to_be_slow_cause_only_one_ping_each() {
+    let mut harness = Harness::start(0);
+    (harness.get_network().processing_ms, harness.get_network().read_ms) = (700, 700);
+    let mut count_extra_work = |read_count| {
+        harness.get_network().probe_count = 0;
+        harness.get_network().connect_times_ms.clear();
+        for _ in 0..read_count {
+            let reply = harness.submit_read();
+            harness.wait_for_reply(reply).0.unwrap();
+        }
+        (harness.get_network().probe_count, harness.get_network().connect_times_ms.len())
+    };
+    count_extra_work(5);
+    assert_eq!(count_extra_work(10), (10, 0));
+}
+
+#[test]
 fn client_reconnects_at_bounded_rate_after_whole_cluster_stops() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;

@@ -74,6 +74,8 @@ pub(super) struct MockNetwork {
     pub(super) default_behaviour: Behaviour,
     pub(super) connections: BTreeSet<SatelliteId>,
     pub(super) connect_times_ms: Vec<u64>,
+    /// The pings and probes.
+    pub(super) probe_count: usize,
     pub(super) subscribe_times_ms: Vec<u64>,
     /// The subscriptions with `is_resumed`.
     pub(super) resumed_count: u64,
@@ -224,6 +226,8 @@ impl Network for MockNetwork {
 
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
         assert!(self.connections.contains(&satellite), "no connection to satellite {satellite}");
+        self.probe_count +=
+            usize::from(matches!(frame, ClientFrame::Ping | ClientFrame::Probe { .. }));
         match frame.clone() {
             ClientFrame::Request { id, request, elapsed_ms } => {
                 self.answer_request(satellite, id, request.operation.is_write(), elapsed_ms.into());
