@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use zimra_config::ClusterConfig;
-use zimra_protocol::{Error, Timestamp};
+use zimra_protocol::{Error, Timestamp, WorkClass};
 use zimra_social::CellState;
 use zimra_social::streams::{Audit, EvictReplyLists, RecordAudit};
 
@@ -61,6 +61,8 @@ pub(super) fn start_probe(service: &Service, id: PartitionId) {
 }
 
 async fn run_audit(service: &Service, id: PartitionId, period: u64) -> Result<(), Error> {
+    // A holder cannot refuse an audit, which costs it as much as hundreds of requests.
+    service.host.admit_work(WorkClass::Prefetch, id.cell).await?;
     let last_audit = service.host.read_cell(id.cell)?.streams.get_last_audit(id.number);
     let check = check_holders(service, id, Some(last_audit.verified_version));
     let (verified_version, ()) = try_join(check, evict_reply_lists(service, id)).await?;

@@ -12,7 +12,7 @@ use zimra_social::outbox::{DateEntries, DeliveryClass};
 use super::source::Source;
 use crate::Service;
 
-/// The most by which a change of holder alters the age. A call ends sooner, so a cell whose first
+/// The most by which a change of holder alters the age. Without queues a call ends sooner, so a cell whose first
 /// attempts succeed commits nothing.
 const PRECISION: Duration = Duration::from_millis(2500);
 

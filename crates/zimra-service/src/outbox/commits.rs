@@ -26,7 +26,7 @@ use crate::{CallOptions, Service};
 
 /// The time from its arrival for which a notice waits for room in its cell's log, or follows a cell
 /// that has left its worker. It outlasts most failovers.
-pub(super) const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
+const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Within this time a busy cell commits post notices anyway.
 const MAX_DELAY: Duration = BULK_INTERVAL.saturating_add(INTERACTIVE_INTERVAL);
 /// After this time without a notice, a cell is unlikely to get a command that a delayed one could join.
@@ -83,6 +83,11 @@ impl Commits {
     pub(super) fn add_cell(&self, cell: CellId) {
         self.cells.borrow_mut().entry(cell).or_default();
     }
+}
+
+/// Returns [`CELL_TIMEOUT`], prolonged for the queues that a call to the cell and its commit pass.
+pub(super) fn compute_cell_timeout(service: &Service) -> Duration {
+    CELL_TIMEOUT + 4 * service.host.get_queue_delay()
 }
 
 /// Passes the delayed notices of a released `cell` to its next holder.
@@ -211,13 +216,14 @@ async fn commit_notices(
     notices: Vec<Notice>,
     arrived_at: MonotonicTime,
 ) -> Result<(), Error> {
-    let (command, deadline) = (ApplyNotices(notices).into(), arrived_at + CELL_TIMEOUT);
+    let timeout = compute_cell_timeout(service);
+    let (command, deadline) = (ApplyNotices(notices).into(), arrived_at + timeout);
     // A call costs more than its command, and is needed only if the lease has moved.
     match (propose_notices(service, cell, &command, deadline).await, command) {
         (Err(error), Command::Outbox(outbox::Command::ApplyNotices(call)))
             if error.code == ErrorCode::NotHolder =>
         {
-            let options = CallOptions { timeout: CELL_TIMEOUT, ..CallOptions::default() };
+            let options = CallOptions { timeout, ..CallOptions::default() };
             service.call_cell_with(cell, call, options).await
         }
         (result, _) => result,

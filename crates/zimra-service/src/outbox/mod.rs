@@ -6,6 +6,7 @@
 //! settles them lazily.
 
 mod age;
+mod announcements;
 #[cfg(test)]
 mod backlog_tests;
 mod batches;
@@ -37,7 +38,7 @@ pub(crate) use capacity::{
 pub(crate) use envelope::{Attachment, Envelope, EnvelopeHandler, RecordAttachment, Urgency};
 pub(crate) use pump::handle_new_entries;
 pub(crate) use receiver::{CellCall, CellReply, WorkerCall, WorkerReply};
-pub(crate) use receiver::{get_call_timeout, handle_cell_call, handle_worker_call};
+pub(crate) use receiver::{compute_call_timeout, handle_cell_call, handle_worker_call};
 pub(crate) use retries::Retry;
 pub(crate) use ticker::BULK_INTERVAL;
 

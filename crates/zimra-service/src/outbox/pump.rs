@@ -19,7 +19,7 @@ use super::MAX_BUFFERED_BYTES;
 use super::age::commit_age;
 use super::batches::{Batch, Batches};
 use super::budget::get_step_cost;
-use super::receiver::{CommitNow, RelayOnTick, get_call_timeout};
+use super::receiver::{CommitNow, RelayOnTick, compute_call_timeout};
 use super::source::{SettleTrigger, Source};
 use super::step::Step;
 use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL, Ticker};
@@ -133,7 +133,7 @@ impl Pump {
             return;
         };
         let queue = state.outbox.get_queue(self.class);
-        source.borrow_mut().start_step(&state, service.host.get_time().monotonic);
+        source.borrow_mut().start_step(&state, service.host.get_time());
         commit_age(service, &state, self.class, &mut source.borrow_mut());
         if self.in_flight_bytes.get() < MAX_BUFFERED_BYTES
             && step.add_source(service, &state, self.class, &source)
@@ -168,7 +168,7 @@ impl Pump {
     }
 
     async fn send_batch(&self, service: &Service, step: &Step, to: WorkerAddress, batch: Batch) {
-        let (size_bytes, timeout) = (batch.size_bytes, get_call_timeout(self.class));
+        let (size_bytes, timeout) = (batch.size_bytes, compute_call_timeout(service, self.class));
         let results = match self.class {
             DeliveryClass::Interactive => {
                 batch.send_call(service, to, |it| CommitNow(it, step.is_awaited), timeout).await

@@ -18,7 +18,7 @@ use zimra_social::outbox::{ApplyNotices, DeliveryClass};
 
 use super::MAX_BUFFERED_BYTES;
 use super::batches::{Batches, list_destinations};
-use super::commits::{CELL_TIMEOUT, commit_envelopes, propose_notices};
+use super::commits::{commit_envelopes, compute_cell_timeout, propose_notices};
 use super::envelope::Envelope;
 use super::ticker::{BULK_INTERVAL, Ticker};
 use crate::Service;
@@ -26,11 +26,16 @@ use crate::Service;
 /// Returns the timeout of the call that sends notices of `class`. It allows one interval each for
 /// the route, for the steps of the commit and for the relay's tick, so that a cell's timeout comes
 /// first and fails no other cell.
-pub(crate) fn get_call_timeout(class: DeliveryClass) -> Duration {
-    match class {
-        DeliveryClass::Interactive => CELL_TIMEOUT + 2 * BULK_INTERVAL,
-        DeliveryClass::Bulk => CELL_TIMEOUT + 3 * BULK_INTERVAL,
-    }
+///
+/// Each of those stages also waits in queues. A call that timed out only for that reason would be
+/// committed, deferred and sent again, at several times its cost.
+pub(crate) fn compute_call_timeout(service: &Service, class: DeliveryClass) -> Duration {
+    let stage_count = match class {
+        DeliveryClass::Interactive => 2,
+        DeliveryClass::Bulk => 3,
+    };
+    compute_cell_timeout(service)
+        + stage_count * (BULK_INTERVAL + 2 * service.host.get_queue_delay())
 }
 
 /// Envelopes for the cells of the receiving satellite, usually all of one worker, and
@@ -116,7 +121,7 @@ pub(crate) async fn handle_cell_call(
     cell: CellId,
     CellCall::ApplyNotices(command): &CellCall,
 ) -> Result<CellReply, Error> {
-    let deadline = service.host.get_time().monotonic + CELL_TIMEOUT;
+    let deadline = service.host.get_time().monotonic + compute_cell_timeout(service);
     propose_notices(service, cell, &command.clone().into(), deadline)
         .await
         .map(CellReply::ApplyNotices)
@@ -159,7 +164,7 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
 async fn relay_envelopes(service: &Service, envelopes: &[Envelope], is_awaited: bool) -> Vec<u32> {
     let batches =
         Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell));
-    let timeout = get_call_timeout(DeliveryClass::Interactive);
+    let timeout = compute_call_timeout(service, DeliveryClass::Interactive);
     let calls = (batches.into_calls())
         .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, is_awaited), timeout));
     let results = join_all(calls).await.into_iter().flatten();

@@ -15,6 +15,7 @@ use zimra_social::messaging::{Series, is_notice_held};
 use zimra_social::outbox::{DeliveryClass, Queue, RemoveEntries, Settle, Topic, Versions};
 
 use super::age::AgeCommits;
+use super::announcements::Announcements;
 use super::budget::{NOTICE_COST, get_step_cost, get_window_cost};
 use super::deletion_window::DeletionWindow;
 use super::fair_queue::{FairQueue, FirstAttempt, Flow};
@@ -67,6 +68,8 @@ pub(super) struct Source {
     /// The entries below this position have been read.
     read_position: u64,
     waiting_topics: FairQueue,
+    /// Each is a part of its open entry, until it joins `waiting_topics`.
+    announcements: Announcements,
     reservations: FxHashMap<Flow, MonotonicTime>,
     open_entries: BTreeMap<u64, OpenEntry>,
     /// That of the first attempts.
@@ -91,6 +94,7 @@ impl Source {
             class,
             read_position: 0,
             waiting_topics: FairQueue::default(),
+            announcements: Announcements::default(),
             reservations: FxHashMap::default(),
             open_entries: BTreeMap::new(),
             unanswered_cost: 0,
@@ -184,7 +188,7 @@ impl Source {
     }
 
     /// Reads the new entries of its queue, as far as one step could send them.
-    pub(super) fn start_step(&mut self, state: &CellState, now: MonotonicTime) {
+    pub(super) fn start_step(&mut self, state: &CellState, Now { monotonic: now, wall }: Now) {
         let queue = state.outbox.get_queue(self.class);
         let entry_count = get_step_cost(self.class) / NOTICE_COST;
         for (position, topic, version) in queue.list_entries(self.read_position).take(entry_count) {
@@ -204,21 +208,28 @@ impl Source {
                 self.deletions.record_entry((conversation, version), position, topic);
             }
             let versions = Versions { first: version, last: version };
-            self.add_attempt(FirstAttempt { position, topic, versions, own_message }, now);
+            let attempt = FirstAttempt { position, topic, versions, own_message };
+            if let Topic::Recovery(destination) = topic {
+                self.open_part(position, now);
+                self.announcements.push_attempt(destination, attempt);
+            } else {
+                self.add_attempt(attempt, now);
+            }
             self.read_position = position + 1;
             if topic.is_settlement_awaited() {
                 self.await_settlement();
             }
+        }
+        for attempt in self.announcements.take_due_attempts(wall) {
+            self.add_attempt(attempt, now);
+            self.close_part(attempt.position, 0);
         }
         self.retries.start_pass(queue);
     }
 
     fn add_attempt(&mut self, attempt: FirstAttempt, now: MonotonicTime) {
         match self.waiting_topics.push_attempt(attempt) {
-            None => {
-                let entry = OpenEntry { part_count: 0, read_at: now };
-                self.open_entries.entry(attempt.position).or_insert(entry).part_count += 1;
-            }
+            None => self.open_part(attempt.position, now),
             Some(earlier) if earlier.own_message != attempt.own_message => {
                 self.add_own_message(&earlier, now);
             }
@@ -234,7 +245,9 @@ impl Source {
 
     /// Returns whether `queue` has entries that no step has sent.
     pub(super) fn has_unsent_entries(&self, queue: &Queue) -> bool {
-        !self.waiting_topics.is_empty() || queue.list_entries(self.read_position).next().is_some()
+        !self.waiting_topics.is_empty()
+            || !self.announcements.is_empty()
+            || queue.list_entries(self.read_position).next().is_some()
     }
 
     /// Returns the next topic, unless the window is full. [`Self::record_sending`] must follow.
@@ -325,6 +338,11 @@ impl Source {
             position,
             cost,
         });
+    }
+
+    fn open_part(&mut self, position: u64, now: MonotonicTime) {
+        let entry = OpenEntry { part_count: 0, read_at: now };
+        self.open_entries.entry(position).or_insert(entry).part_count += 1;
     }
 
     fn close_part(&mut self, position: u64, cost: usize) {

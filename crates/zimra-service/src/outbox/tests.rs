@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use zimra_orbit::Location;
 use zimra_protocol::SatelliteId;
 use zimra_protocol::api::{PostRequest, Response, SyncPosition};
 use zimra_social::outbox::DeliveryClass;
+use zimra_social::recovery::RecoveryNotice;
 
+use super::BULK_INTERVAL;
+use super::announcements::PHASE_COUNT;
 use super::pump::Counters;
 use crate::testing::user::{DHAKA, LAGOS, TestUser};
 use crate::testing::{NetworkFaults, TestCluster};
@@ -76,6 +80,21 @@ fn post_is_one_entry_and_one_call_for_each_destination_satellite() {
     cluster.advance_time(Duration::from_secs(1));
     assert_eq!(get_counters(&authors[0]).call_count - previous_call_count, 2);
     assert!(followers.iter().all(|follower| count_feed_posts(follower) == 1));
+}
+
+#[test]
+fn notice_that_waits_in_the_queues_of_a_saturated_machine_is_sent_once() {
+    let cluster = TestCluster::new();
+    let [author, follower] = create_users(&cluster, 1, 1).map(|users| users[0]);
+    let previous_count = get_counters(&author).notice_count;
+    cluster.set_queue_delay(Duration::from_millis(500));
+    cluster.set_extra_delay(Duration::from_millis(1500));
+    create_post(&author);
+    cluster.advance_time(Duration::from_secs(10));
+    let Counters { notice_count, failure_count, .. } = get_counters(&author);
+    assert_eq!((notice_count - previous_count, failure_count), (1, 0));
+    cluster.set_extra_delay(Duration::ZERO);
+    assert_eq!(count_feed_posts(&follower), 1);
 }
 
 #[test]
@@ -173,5 +192,35 @@ fn last_post_of_every_burst_arrives_under_random_faults() {
                 assert_eq!(count_feed_posts(follower), burst_count * 6, "seed {seed}");
             }
         }
+    }
+}
+
+#[test]
+fn recoveries_of_many_cells_reach_each_other_cell_together_and_load_every_tick_alike() {
+    let (cluster, recovered_count) = (TestCluster::new(), 8);
+    let locate_cell = |index| Location::new(f64::from(index / 40), f64::from(index % 40)).unwrap();
+    let cells = Vec::from_iter((0..1200).map(|index| locate_cell(index).to_cell()));
+    cells.iter().for_each(|&cell| drop(cluster.get_holder(cell)));
+    cluster.advance_time(Duration::from_secs(2));
+    let (recovered_cells, other_cells) = cells.split_at(recovered_count);
+    let count_commands =
+        || other_cells.iter().map(|&it| cluster.count_proposals(it)).sum::<usize>();
+    let initial_count = count_commands();
+
+    let mut command_counts = Vec::new();
+    for tick in 0..2 * PHASE_COUNT as usize {
+        recovered_cells.get(tick).inspect(|&&cell| cluster.prepare_forced_recovery(cell)());
+        if tick == 3 {
+            cluster.move_lease(recovered_cells[0]);
+        }
+        let previous_count = count_commands();
+        cluster.advance_time(BULK_INTERVAL);
+        command_counts.push(count_commands() - previous_count);
+    }
+    assert!(count_commands() - initial_count <= 2 * other_cells.len(), "{command_counts:?}");
+    assert!(command_counts.iter().all(|&it| it < other_cells.len() / 5), "{command_counts:?}");
+    for &recovered_cell in recovered_cells {
+        let notice = RecoveryNotice::from_state(&cluster.get_state(recovered_cell));
+        assert!(cells.iter().all(|&it| !cluster.get_state(it).announcements.is_new(notice)));
     }
 }

@@ -18,7 +18,7 @@ use zimra_social::publishing::{FeedRange, PostVersion};
 
 use super::readers::ACTIVITY_S;
 use super::{add_count, cache_posts};
-use crate::outbox::{BULK_INTERVAL, get_call_timeout};
+use crate::outbox::{BULK_INTERVAL, compute_call_timeout};
 use crate::post_bodies::Bodies;
 use crate::steps::{Pacer, STEP_BYTES, STEP_ITEM_COUNT};
 use crate::{CallOptions, RETRY_DELAY, Service};
@@ -86,7 +86,7 @@ pub(crate) fn is_warming_successor(service: &Service, cell: CellId) -> bool {
 /// worker passes those on without their bodies.
 pub(super) fn finish_handoff(service: &Service, cell: CellId) {
     service.spawn_task(async move |service| {
-        service.sleep_for(get_call_timeout(DeliveryClass::Bulk)).await;
+        service.sleep_for(compute_call_timeout(&service, DeliveryClass::Bulk)).await;
         // The lease may have returned.
         if service.host.read_cell(cell).is_err() {
             service.publishing.handoffs.borrow_mut().successors.remove(&cell);

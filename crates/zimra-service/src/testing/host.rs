@@ -152,7 +152,7 @@ impl Host for TestHost {
     }
 
     fn get_queue_delay(&self) -> Duration {
-        Duration::ZERO
+        self.world.queue_delay.get()
     }
 
     fn take_hedge_token(&self) -> bool {
@@ -162,6 +162,9 @@ impl Host for TestHost {
     fn admit_work(&self, class: WorkClass, _: CellId) -> Pending<Permit> {
         if class == WorkClass::Background && self.world.is_background_work_stalled.get() {
             return pending().boxed_local();
+        }
+        if class == WorkClass::Prefetch && !self.world.queue_delay.get().is_zero() {
+            return ready(Err(ErrorCode::Overloaded.into())).boxed_local();
         }
         ready(Ok(Permit::default())).boxed_local()
     }

@@ -233,6 +233,11 @@ impl TestCluster {
         self.world.is_hedge_budget_empty.set(true);
     }
 
+    /// Makes every worker measure `queue_delay`, as on a saturated machine.
+    pub(crate) fn set_queue_delay(&self, queue_delay: Duration) {
+        self.world.queue_delay.set(queue_delay);
+    }
+
     /// Admits no further work of the `Background` class.
     pub(crate) fn stall_background_work(&self) {
         self.world.is_background_work_stalled.set(true);

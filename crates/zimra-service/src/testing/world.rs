@@ -89,6 +89,8 @@ pub(super) struct World {
     /// Whether each cell keeps the rules of version 0.4.0.
     pub(super) has_old_rules: Cell<bool>,
     pub(super) is_background_work_stalled: Cell<bool>,
+    /// What every worker measures. Unless it is 0, they refuse prefetches.
+    pub(super) queue_delay: Cell<Duration>,
     /// The probability with which a proposal is refused as `Overloaded`.
     pub(super) refusal_probability: Cell<f64>,
     /// The error of every wall clock.
@@ -123,6 +125,7 @@ impl World {
             is_hedge_budget_empty: Cell::new(false),
             has_old_rules: Cell::default(),
             is_background_work_stalled: Cell::new(false),
+            queue_delay: Cell::default(),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
             slots: RefCell::default(),

@@ -35,7 +35,8 @@ impl Announcements {
         self.recovery_counts.get(&cell).copied().unwrap_or_default()
     }
 
-    fn is_new(&self, notice: RecoveryNotice) -> bool {
+    /// Returns whether the cell has yet to act on `notice`.
+    pub fn is_new(&self, notice: RecoveryNotice) -> bool {
         notice.counts > self.get_counts(notice.cell)
     }
 

@@ -45,6 +45,21 @@ fn audit_that_a_handoff_interrupts_is_repeated() {
 }
 
 #[test]
+fn audit_waits_for_the_end_of_a_shortage_of_cpu_time() {
+    let cluster = create_cluster();
+    let chat = Chat::new(&cluster);
+    chat.archive_texts(&["first"]);
+    let get_period = || cluster.get_state(chat.user.key.cell).streams.get_last_audit(0).period;
+    let period = get_period();
+    cluster.set_queue_delay(Duration::from_millis(500));
+    cluster.advance_time(2 * AUDIT_TIME);
+    assert_eq!(get_period(), period);
+    cluster.set_queue_delay(Duration::ZERO);
+    cluster.advance_time(AUDIT_TIME / 10);
+    assert!(get_period() > period);
+}
+
+#[test]
 fn audits_continue_after_a_wall_clock_was_ahead() {
     let cluster = create_cluster();
     let chat = Chat::new(&cluster);
