@@ -309,8 +309,11 @@ impl Leases {
                 if !by_transfer {
                     self.service.handle_lease_lost();
                 }
-                let keeps_replica = by_transfer && self.groups.is_accepting_replicas();
-                let drain_duration = keeps_replica.then(|| self.placer.get_drain_duration());
+                // An impaired satellite keeps no replica, but has told its clients to move their streams.
+                // Polls from all of them would delay its last answers and the successor's first.
+                let is_impaired = self.groups.impairment_expiry.get().is_some();
+                let may_drain = by_transfer && (self.groups.is_accepting_replicas() || is_impaired);
+                let drain_duration = may_drain.then(|| self.placer.get_drain_duration());
                 self.service.handle_lease_released(cell, drain_duration.unwrap_or_default());
             }
         }
