@@ -11,6 +11,7 @@ use zimra_transport::Role;
 
 use crate::progress;
 
+/// It counts from the last poll with fewer unhealthy hosts than any before.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PRINT_INTERVAL: Duration = Duration::from_secs(3);
@@ -32,9 +33,13 @@ pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Resu
     let (progress, start) = (progress::start_stage(stage, 1), Instant::now());
     let mut print_time = PRINT_INTERVAL;
     let (mut healthy_after, host_count) = (BTreeMap::new(), admin.get_cluster().config.hosts.len());
+    let (mut fewest_count, mut improved_at) = (usize::MAX, start);
     loop {
         let status = admin.get_cluster_status().await;
         let unhealthy_hosts = list_unhealthy_hosts(&status);
+        if unhealthy_hosts.len() < fewest_count {
+            (fewest_count, improved_at) = (unhealthy_hosts.len(), Instant::now());
+        }
         healthy_after.retain(|host: &String, _| !unhealthy_hosts.contains(host.as_str()));
         for host in &admin.get_cluster().config.hosts {
             if !unhealthy_hosts.contains(host.as_str()) {
@@ -63,8 +68,9 @@ pub(crate) async fn wait_until_healthy(admin: &AdminClient, stage: &str) -> Resu
             status.outbox_age_ms,
         );
         ensure!(
-            start.elapsed() < HEALTH_TIMEOUT,
-            "the cluster is not healthy after {HEALTH_TIMEOUT:?}: {problems}"
+            improved_at.elapsed() < HEALTH_TIMEOUT,
+            "the cluster is not healthy after {:.0?}: {problems}",
+            start.elapsed()
         );
         if progress.is_hidden() && start.elapsed() >= print_time {
             print_time = start.elapsed() + PRINT_INTERVAL;
