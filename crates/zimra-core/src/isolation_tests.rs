@@ -1,6 +1,7 @@
 //! One core whose calls nobody answers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,24 +57,27 @@ impl Outputs for RecordedOutputs {
 
 struct Harness {
     core: NodeCore,
+    shared: SharedState,
     now: Now,
 }
 
 impl Harness {
     fn new() -> Self {
         let cluster = Arc::new(ClusterConfig::load_dev());
+        let shared =
+            SharedState::in_memory(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default()));
         let config = CoreConfig {
             address: WorkerAddress { satellite: SatelliteId(0), worker: 1 },
             schedule: cluster.build_schedule().unwrap().into(),
             cluster,
-            shared: SharedState::in_memory(IdCipher::new(ID_KEY), Arc::new(MemoryStore::default())),
+            shared: shared.clone(),
             seed: [0; 32],
             replication: Default::default(),
             work_scale: 1,
         };
         let mut core = NodeCore::new(config, Vec::new(), Now::default()).unwrap();
         core.handle_input(Input::ClientConnected { connection: CONNECTION, terminal: 0 });
-        Self { core, now: Now::default() }
+        Self { core, shared, now: Now::default() }
     }
 
     /// Sends `count` requests, and returns the outputs of the next `duration_ms`.
@@ -216,4 +220,20 @@ fn build_sign_in(_: u32) -> Request {
     let password = Password("password".into());
     let sign_in = AccountRequest::SignIn { handle: "amara".into(), password, source: 0 };
     Request { token: None, idempotency_key: None, operation: sign_in.into() }
+}
+
+#[test]
+fn satellite_that_sends_more_than_a_timely_burst_keeps_its_leases() {
+    for (other_worker_bytes, expected_count) in [(50_000, 1), (200_000, 0)] {
+        let mut harness = Harness::new();
+        let build_request = create_requests(Location::LAGOS.to_cell(), READ);
+        for _ in 0..10 {
+            harness.shared.sent_bytes.fetch_add(other_worker_bytes, Ordering::Relaxed);
+            harness.send_requests(&build_request, 0, 100);
+        }
+        let frame = codec::encode(&PeerMessage::SlowLink(100_000));
+        harness.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
+        harness.send_requests(&build_request, 0, 1);
+        assert!(harness.core.list_metrics().contains(&("impairments_total", expected_count)));
+    }
 }

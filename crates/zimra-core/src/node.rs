@@ -36,8 +36,9 @@ use crate::io::{Input, Job, Outputs};
 use crate::placement::creation::Creation;
 use crate::placement::impairment::{Impairment, PeerReport};
 use crate::placement::leases::Leases;
-use crate::placement::link_probes::{LinkProbes, SLOW_LINK_DURATION};
+use crate::placement::link_probes::{BURST_TIMEOUT, LinkProbes, SLOW_LINK_DURATION};
 use crate::placement::planner::Placer;
+use crate::placement::send_rate::SendRate;
 use crate::proposals::Round;
 use crate::rpc::callee::Callee;
 use crate::rpc::caller::CallSender;
@@ -85,6 +86,7 @@ pub struct NodeCore {
     /// The sample that the next turn records.
     pressure: Option<Pressure>,
     impairment: Impairment,
+    send_rate: SendRate,
     /// When the next turn is due without input.
     timeout: Option<MonotonicTime>,
 }
@@ -138,6 +140,7 @@ impl NodeCore {
             creation: creation.clone(),
             progress: progress.clone(),
         });
+        let send_rate = SendRate::new(now.monotonic, shared.sent_bytes.clone());
         let service = Service::new(host, address, cluster, schedule, shared);
         handlers.service.replace(Some(service.clone()));
         service.start_background_work();
@@ -193,6 +196,7 @@ impl NodeCore {
             inputs: Vec::new(),
             pressure: None,
             impairment,
+            send_rate,
             timeout: Some(now.monotonic),
         })
     }
@@ -556,8 +560,10 @@ impl NodeCore {
                 ),
                 PeerMessage::SlotProbeReply => {}
                 PeerMessage::Impaired => self.sender.borrow_health().record_impairment(now, from),
-                PeerMessage::SlowLink if self.leases.link_probes.is_worker_late() => {}
-                PeerMessage::SlowLink => self.prolong_impairment(
+                PeerMessage::SlowLink(proven_bytes)
+                    if self.leases.link_probes.is_worker_late()
+                        || self.send_rate.estimate_bytes(now, BURST_TIMEOUT) > proven_bytes => {}
+                PeerMessage::SlowLink(_) => self.prolong_impairment(
                     now + SLOW_LINK_DURATION,
                     format_args!("satellite {from} reports a slow link"),
                 ),
@@ -623,7 +629,7 @@ impl NodeCore {
         self.leases.placer.invalidate_plans();
     }
 
-    fn flush_outputs(&self, outputs: &mut impl Outputs) {
+    fn flush_outputs(&mut self, outputs: &mut impl Outputs) {
         let worker = &self.worker;
         let mut engine = self.groups.engine.borrow_mut();
         while let Some((batch_number, operations)) = engine.poll_log_batch() {
@@ -636,6 +642,8 @@ impl NodeCore {
             outputs.probe_satellite(satellite);
         }
         worker.outgoing.borrow_mut().flush(worker.get_time().monotonic, outputs);
+        self.send_rate
+            .record_turn(worker.get_time().monotonic, worker.outgoing.borrow().sent_bytes);
         worker.jobs.borrow_mut().flush(outputs);
         for satellite in self.sender.calls.borrow_mut().router.expected_peers.drain(..) {
             if satellite != worker.address.satellite {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -34,6 +34,8 @@ pub struct SharedState {
     /// Of the post caches of all workers.
     pub(crate) cache_segment_count: Arc<AtomicUsize>,
     pub(crate) push_sender: Option<Arc<dyn PushSender>>,
+    /// What all workers have sent to other satellites, except at bulk priority.
+    pub sent_bytes: Arc<AtomicU64>,
 }
 
 impl SharedState {
@@ -48,6 +50,7 @@ impl SharedState {
             archive: Arc::new(archive::Holder::new(archive, media)),
             cache_segment_count: Arc::default(),
             push_sender: None,
+            sent_bytes: Arc::default(),
         }
     }
 

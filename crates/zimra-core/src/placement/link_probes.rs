@@ -5,6 +5,8 @@
 //! is late twice, while another voter's burst is in time, the cause is neither the holder nor a
 //! resource that all share. The next owner is told so, and accepts no replicas while that is repeated.
 //! Late turns delay a burst too, so a worker that has them neither makes nor accepts a report.
+//! A satellite that already sends more than the timely burst's rate ignores it too: no link was shown
+//! to carry its cells, and its own traffic is what the late burst waited for.
 //!
 //! A holder whose frames queue although it has CPU time asks a follower for a similar check.
 
@@ -30,9 +32,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a report of a slow link is valid. It outlasts one check that is lost or cancelled.
 pub(crate) const SLOW_LINK_DURATION: Duration = CHECK_INTERVAL.saturating_mul(3);
 /// The time for which the holder measures its own rate.
-const SAMPLE_DURATION: Duration = Duration::from_millis(400);
+pub(super) const SAMPLE_DURATION: Duration = Duration::from_millis(400);
 /// How long a burst may take beyond its round trip.
-const BURST_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
+pub(crate) const BURST_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 /// The multiple of the holder's rate that a link must have, for checkpoints and rising load.
 const HEADROOM_FACTOR: f64 = 2.0;
 /// A holder that would ask for less has too little traffic to need a check.
@@ -148,7 +150,7 @@ impl LinkProbes {
             && self.is_burst_timely(check.reference, check.size_bytes).await
             && self.is_burst_late(satellite, check.size_bytes).await
         {
-            self.report_slow_link(satellite);
+            self.report_slow_link(satellite, check);
         }
     }
 
@@ -162,12 +164,12 @@ impl LinkProbes {
                 return;
             }
         }
-        self.report_slow_link(holder);
+        self.report_slow_link(holder, check);
     }
 
-    fn report_slow_link(&self, satellite: SatelliteId) {
+    fn report_slow_link(&self, satellite: SatelliteId, check: LinkCheck) {
         if !self.is_worker_late() {
-            self.send_message(satellite, &PeerMessage::SlowLink);
+            self.send_message(satellite, &PeerMessage::SlowLink(check.size_bytes));
         }
     }
 

@@ -6,5 +6,6 @@ pub(crate) mod impairment;
 pub(crate) mod leases;
 pub(crate) mod link_probes;
 pub(crate) mod planner;
+pub(crate) mod send_rate;
 pub(crate) mod standby;
 pub(crate) mod witnesses;

@@ -41,8 +41,8 @@ pub(crate) enum PeerMessage<'a> {
     /// Asks for a [`Self::LinkBurst`] with the sender's time and the given number of bytes.
     LinkProbe(MonotonicTime, usize),
     LinkBurst(MonotonicTime, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// The receiver's bursts have shown that its link cannot carry the sender's cells.
-    SlowLink,
+    /// The receiver's bursts were late, while another satellite's of this many bytes were in time.
+    SlowLink(usize),
     /// The sender of this answer to a [`Self::WorkerCall`] is giving its leases away.
     Impaired,
     /// Asks for a [`Self::VoterReport`] to the given worker, and for [`Self::Elected`] from the holder.
