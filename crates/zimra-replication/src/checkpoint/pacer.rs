@@ -28,6 +28,11 @@ impl Pacer {
         }
     }
 
+    /// Returns how many bytes the rate allows in `duration`.
+    pub(crate) fn count_bytes_in(&self, duration: Duration) -> u64 {
+        (self.bytes_per_second as f64 * duration.as_secs_f64()) as u64
+    }
+
     pub(crate) fn begin_turn(&mut self) {
         self.turn_bytes = 0;
     }

@@ -7,7 +7,8 @@
 //!
 //! On a slow link, the windows are a queue in front of all other bulk frames, such as the archive
 //! batches that would make the state small enough to copy. So a late acknowledgement halves the window.
-//! A receiver that reports a stalled disk needs all of it.
+//! A receiver that reports a stalled disk needs all of it. On a long route without a queue, as to a
+//! standby, the window grows to what the stream's rate sends in a round trip.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -46,6 +47,8 @@ struct Stream {
     window: VecDeque<(StreamPart, MonotonicTime)>,
     window_bytes: u64,
     max_window_bytes: u64,
+    /// The shortest time from the encoding of a part to its acknowledgement.
+    min_delay: Duration,
     synced_count: u64,
     next_sequence: u64,
     round: u32,
@@ -105,6 +108,14 @@ impl Stream {
         size_bytes
     }
 
+    /// Returns the size up to which the window grows after an acknowledgement that took `delay`.
+    fn compute_window_limit(&self, delay: Duration) -> u64 {
+        if delay > MAX_ACKNOWLEDGEMENT_DELAY.min(self.min_delay * 3 / 2) {
+            return WINDOW_BYTES;
+        }
+        WINDOW_BYTES.max(self.early_pacer.count_bytes_in(self.min_delay))
+    }
+
     /// Returns whether the stream continues.
     fn handle_outcome(
         &mut self,
@@ -119,11 +130,14 @@ impl Stream {
                     && let Some((part, encoded_at)) = self.window.pop_front()
                 {
                     self.window_bytes -= measure_part(&part);
-                    let is_late = now - encoded_at > MAX_ACKNOWLEDGEMENT_DELAY;
+                    let delay = now - encoded_at;
+                    self.min_delay = self.min_delay.min(delay);
+                    let is_late = delay > MAX_ACKNOWLEDGEMENT_DELAY;
                     self.max_window_bytes = if is_late && !is_disk_stalled {
                         self.max_window_bytes.div_ceil(2)
                     } else {
-                        WINDOW_BYTES.min(self.max_window_bytes + measure_part(&part))
+                        self.compute_window_limit(delay)
+                            .min(self.max_window_bytes + measure_part(&part))
                     };
                     self.synced_count += 1;
                 }
@@ -210,6 +224,7 @@ impl CheckpointSender {
             window: VecDeque::from([(StreamPart::Begin(header), now)]),
             window_bytes: 0,
             max_window_bytes: WINDOW_BYTES,
+            min_delay: Duration::MAX,
             synced_count: 0,
             next_sequence: 0,
             round: 0,

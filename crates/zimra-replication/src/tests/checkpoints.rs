@@ -102,6 +102,25 @@ fn slow_receiver_limits_the_window_and_gets_no_chunk_twice() {
 }
 
 #[test]
+fn stream_over_a_long_route_reaches_its_rate() {
+    let config = Config::default();
+    let expected_bytes = config.early_staging_bytes_per_second as usize;
+    let mut cluster = Cluster::start_with(4, config, 1);
+    for _ in 0..4 * expected_bytes / CHUNK_BYTES {
+        cluster.write(0, CHUNK_BYTES);
+    }
+    cluster.latency = from_ms(130);
+    // Until the minimum round trip has risen, the new latency counts as a queue and slows the stream.
+    cluster.run_for(from_ms(60_000));
+    cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
+    cluster.run_for(from_ms(2500));
+    let initial_bytes = cluster.statistics.bulk_bytes;
+    cluster.run_for(from_ms(1000));
+    let sent_bytes = cluster.statistics.bulk_bytes - initial_bytes;
+    assert!(sent_bytes.abs_diff(expected_bytes) < expected_bytes / 8, "{sent_bytes} bytes in 1 s");
+}
+
+#[test]
 fn r7_stream_resumes_after_lost_frames() {
     let mut cluster = start_staging();
     cluster.run_for(from_ms(700));
