@@ -55,3 +55,20 @@ A file that is created later must stay out: after a restore, its name is given t
 - `tests/audit/backup` took 17 backups in two runs, each with a random fault, under 52,000 requests. Six lacked one satellite. Neither the restored clusters nor the running ones had a violation.
 - The test of a full disk first failed, because its fault came after that satellite's download. The fault tests now pause the command until the fault has had its effect.
 - Each backup seals a segment, whose 128 KiB of preallocated zeros later backups copy too: nine in a row grew from 12.8 to 44.0 MiB on 32 lightly loaded satellites. They go with their segments.
+
+## The latency target is missed
+
+One run each on a quiet 32-core machine, of `peak.toml` at scale 0.01 through city gateways, for 45 s. `scripts/run-with-backups` took backups without a pause, at 200 MiB/s, of 4,748 and 5,107 MiB.
+
+| | Without | With backups |
+|---|--:|--:|
+| Local send: median, p99, maximum, ms | 23.7, 47.9, 309 | 24.8, 136, 394 |
+| Feed load, p99, ms | 26.3 | 42 |
+| Satellites' cores | 12.4 | 13.1 |
+
+P1-P5 held in both. The cause was not measured. The median barely moved, which suggests the cuts more than the download: 1,584 satellites share one file system, and all link their files and answer
+a full status at the moment at which each busy log syncs a directory and a new segment. Nobody has measured a cluster of many hosts. Untried remedies, cheapest first:
+
+1. Spread the background linking over some seconds, which the stores' copy-on-write permits, and ask for the second status afterwards.
+2. Create and sync the snapshot's directory in a paced round before the cut. A satellite that restarts in between would count as cut.
+3. Record the log's length instead of sealing its segment. With the second remedy, the log's thread then makes no extra sync.
