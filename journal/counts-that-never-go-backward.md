@@ -23,6 +23,16 @@ Only the last was built.
 | A lookup for each post of a page | The cache's index has each body's `version`, so the worker still touches no body. The table of a cell that never showed a count is empty. |
 | The handoff | An entry has 20 bytes in the tests' cells. A cell keeps 8 an account, and at least 1,024. |
 
+## Copies that nobody has seen
+
+The entries order the reads, but left a lag without bound. A notice of a post that the holder had not cached was dropped, and the next holder could have an earlier copy, which each read then renewed.
+
+| Option | Verdict |
+|---|---|
+| Give every such post an entry | The notice lacks the post's creation time, and unread posts would evict the others. |
+| Distrust each copy that nobody has touched since the cell's warming began | It adds misses to every handoff, also without any like. |
+| **The cell keeps the last of those notices apart, and a new holder applies them to its cache** | Chosen. No feed load looks at them. They are bounded by number, so the lag returns if more arrive than a cell keeps while an unread copy lasts. |
+
 ## Eviction
 
 An entry cannot expire by time, because a stale copy on another satellite has no bound on its age that is free of clocks. So the cell evicts its oldest posts, and remembers the highest creation time

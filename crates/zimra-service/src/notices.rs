@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use smallvec::smallvec;
 use zimra_protocol::{AccountKey, CellId};
 use zimra_social::CellState;
+use zimra_social::engagement::is_update_new;
 use zimra_social::messaging::is_notice_merged;
 use zimra_social::outbox::{Notice, Topic, Versions};
 use zimra_social::publishing::Notice::Counts;
@@ -118,7 +119,7 @@ impl EnvelopeHandler for NoticeDispatcher {
     fn is_redundant(&self, state: &CellState, notice: &Notice) -> bool {
         match notice {
             Notice::Publishing(Counts(author, updates)) => {
-                !updates.iter().any(|it| state.shown_counts.is_raised_by(*author, it))
+                !updates.iter().any(|it| is_update_new(state, *author, it))
             }
             _ => is_notice_merged(state, notice),
         }

@@ -75,6 +75,8 @@ pub struct CellState {
     pub reported_files: Table<u64, Vec<zimra_protocol::MediaKey>>,
     /// The counts of posts that the cell's accounts may have seen.
     pub shown_counts: engagement::ShownCounts,
+    /// The recently changed counts of other posts.
+    pub uncached_counts: engagement::UncachedCounts,
     /// The reply links that are removed, and that the holder has yet to erase.
     pub removed_reply_links: Table<publishing::ReplyLink, ()>,
     /// By partition and end of a range of lost archive versions, its start. A former holder can still have its erasures.
@@ -151,6 +153,7 @@ checkpoint_fields!(CellState {
     messaging.inboxes.withheld.blocks,
     messaging.inboxes.withheld.recounts,
     lost_batch_starts,
+    uncached_counts,
 });
 
 impl CellState {
@@ -182,6 +185,7 @@ impl CellState {
             media_holds: Default::default(),
             reported_files: Table::default(),
             shown_counts: Default::default(),
+            uncached_counts: Default::default(),
             removed_reply_links: Table::default(),
             lost_batch_starts: Table::default(),
         }

@@ -207,7 +207,7 @@ impl PostCache {
     }
 
     /// Gives a cached `post` these counts, unless it has later ones.
-    fn update_counts(&mut self, post: PostKey, counts: PostCounts) {
+    pub(super) fn update_counts(&mut self, post: PostKey, counts: PostCounts) {
         if let Some(location) = self.find_any_revision(post).copied()
             && location.counts_version < counts.version
             && let Some(body) = counts.replace_in_body(self.get_body(&location))

@@ -21,6 +21,7 @@ const EXPANSION_DURATION: Duration = Duration::from_millis(600);
 
 /// Resumes the work that the previous holder left.
 pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
+    super::shown_counts::update_earlier_copies(service, cell);
     for effect in [
         Effect::ExpansionPending,
         Effect::ReplyLinkPending,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
 use zimra_protocol::hash::AddedField;
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
-use zimra_social::engagement::CountsUpdate;
+use zimra_social::engagement::{CountsUpdate, is_update_new};
 use zimra_social::outbox;
 use zimra_social::publishing::{
     AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, Notice, SetBlocked, SetFollowing, Topic,
@@ -108,9 +108,8 @@ impl<'a> WriteOperation<'a> for FollowChange {
                 service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
             mark_cached_posts(service, author, &mut counts);
             let state = service.host.peek_cell(follower.cell);
-            if state.is_some_and(|state| {
-                counts.iter().any(|it| state.shown_counts.is_raised_by(author, it))
-            }) {
+            if state.is_some_and(|state| counts.iter().any(|it| is_update_new(&state, author, it)))
+            {
                 let notice = CommitNotice(Notice::Counts(author, counts));
                 notices::commit_notice(service, follower.cell, &notice).await?;
             }

@@ -101,3 +101,13 @@ pub(crate) fn mark_cached_posts(
         update.created_at_s = update.created_at_s.or_else(|| cache.find_creation_time_s(post));
     }
 }
+
+/// Updates the copies whose notices `cell` received on another satellite, which had not cached them.
+pub(super) fn update_earlier_copies(service: &Service, cell: CellId) {
+    let Some(state) = service.host.peek_cell(cell) else { return };
+    let mut cache = service.publishing.cache.borrow_mut();
+    state
+        .uncached_counts
+        .list_counts()
+        .for_each(|(post, counts)| cache.update_counts(post, counts));
+}

@@ -32,7 +32,9 @@ pub use notifications::{
     FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
 };
 pub(crate) use shown_counts::apply_updates;
-pub use shown_counts::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts};
+pub use shown_counts::{
+    CountsUpdate, DatedCounts, ShowCounts, ShownCounts, UncachedCounts, is_update_new,
+};
 
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Table, define_requests, publishing};

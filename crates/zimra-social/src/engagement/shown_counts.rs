@@ -18,6 +18,9 @@ const MAX_ENTRIES_PER_ACCOUNT: usize = 8;
 const MIN_ACCOUNT_COUNT: u32 = 128;
 /// An eviction removes this fraction of the entries, so that few reads span one.
 const EVICTION_DIVISOR: usize = 8;
+const MAX_UNCACHED_PER_ACCOUNT: u32 = 2;
+/// A new holder looks each of both generations up in its cache, in one turn.
+const MAX_UNCACHED_COUNT: u32 = 8192;
 
 /// The counts of a post, with its age.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,7 +47,7 @@ pub struct CountsUpdate {
     pub sequence: u32,
     /// Its counts.
     pub counts: PostCounts,
-    /// A receiver that has the post in its cache sets this. Other posts get no new entry.
+    /// A receiver that has the post in its cache sets this. Other posts go to the [`UncachedCounts`].
     pub created_at_s: Option<u32>,
 }
 
@@ -57,6 +60,23 @@ pub struct ShownCounts {
 }
 
 checkpoint_fields!(ShownCounts { entries, evictions });
+
+/// The latest counts of posts that the holder had not cached, in two generations. No reader has seen
+/// them, but a later holder may have an earlier copy of such a post, which no further notice would update.
+#[derive(Default)]
+pub struct UncachedCounts {
+    older: Table<PostKey, PostCounts>,
+    newer: Table<PostKey, PostCounts>,
+}
+
+checkpoint_fields!(UncachedCounts { older, newer });
+
+impl UncachedCounts {
+    /// Lists the counts. A post can appear twice.
+    pub fn list_counts(&self) -> impl Iterator<Item = (PostKey, PostCounts)> {
+        self.older.iter().chain(self.newer.iter()).map(|(&post, &counts)| (post, counts))
+    }
+}
 
 impl ShownCounts {
     /// Returns whether no reader has ever seen a count.
@@ -82,11 +102,6 @@ impl ShownCounts {
             None => (self.evictions.is_none_or(|(_, time_s)| get_created_at_s() > time_s))
                 .then(PostCounts::default),
         }
-    }
-
-    /// Returns whether a notice of `author` with `update` raises an entry.
-    pub fn is_raised_by(&self, author: AccountKey, update: &CountsUpdate) -> bool {
-        self.find_raised_entry(author, update).is_some()
     }
 
     fn find_raised_entry(
@@ -141,12 +156,34 @@ pub(super) fn show_counts(
     Ok(results)
 }
 
+/// Returns whether a notice of `author` with `update` changes `state`.
+pub fn is_update_new(state: &CellState, author: AccountKey, update: &CountsUpdate) -> bool {
+    state.shown_counts.find_raised_entry(author, update).is_some()
+        || is_new_uncached(state, author, update)
+}
+
+fn is_new_uncached(state: &CellState, author: AccountKey, update: &CountsUpdate) -> bool {
+    let (post, uncached) = (PostKey { author, sequence: update.sequence }, &state.uncached_counts);
+    let counts = uncached.newer.get(&post).or_else(|| uncached.older.get(&post));
+    update.created_at_s.is_none()
+        && !state.shown_counts.entries.contains_key(&post)
+        && counts.is_none_or(|it| it.version < update.counts.version)
+}
+
 pub(crate) fn apply_updates(state: &mut CellState, author: AccountKey, updates: &[CountsUpdate]) {
-    let (account_count, shown) = (state.get_account_count(), &mut state.shown_counts);
+    let account_count = state.get_account_count();
+    let max_uncached_count =
+        (account_count.max(MIN_ACCOUNT_COUNT) * MAX_UNCACHED_PER_ACCOUNT).min(MAX_UNCACHED_COUNT);
     for update in updates {
-        if let Some((post, entry)) = shown.find_raised_entry(author, update) {
-            shown.entries.insert(post, entry);
+        if let Some((post, entry)) = state.shown_counts.find_raised_entry(author, update) {
+            state.shown_counts.entries.insert(post, entry);
+        } else if is_new_uncached(state, author, update) {
+            let UncachedCounts { older, newer } = &mut state.uncached_counts;
+            if newer.len() >= max_uncached_count as usize {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(PostKey { author, sequence: update.sequence }, update.counts);
         }
     }
-    shown.limit_entries(account_count);
+    state.shown_counts.limit_entries(account_count);
 }

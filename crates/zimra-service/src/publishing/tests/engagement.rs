@@ -191,21 +191,25 @@ fn feed_gets_archived_counts_when_their_holders_return() {
 
 /// A worker gets no counts while none of its cells follows the author.
 #[test]
-fn feed_keeps_its_counts_on_a_holder_that_has_an_earlier_copy() {
-    let cluster = TestCluster::new();
-    let [alice, bob, carol] = sign_up_users(&cluster);
-    set_following(bob, alice, true).unwrap();
-    let post_id = create_post(alice, "post");
-    wait_for_delivery(&cluster);
-    assert_eq!(get_feed_counts(bob), [0, 0, 0]);
-    let first_holder = get_satellite(&cluster, bob.key.cell);
-    cluster.move_lease(bob.key.cell);
-    set_liked(carol, post_id, true).unwrap();
-    cluster.advance_time(Duration::from_secs(55));
-    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
-    cluster.move_lease_to(bob.key.cell, first_holder);
-    alice.set_cell_reachable(false);
-    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+fn feed_has_the_latest_counts_on_a_holder_that_has_an_earlier_copy() {
+    for is_read_meanwhile in [true, false] {
+        let cluster = TestCluster::new();
+        let [alice, bob, carol] = sign_up_users(&cluster);
+        set_following(bob, alice, true).unwrap();
+        let post_id = create_post(alice, "post");
+        wait_for_delivery(&cluster);
+        assert_eq!(get_feed_counts(bob), [0, 0, 0]);
+        let first_holder = get_satellite(&cluster, bob.key.cell);
+        cluster.move_lease(bob.key.cell);
+        set_liked(carol, post_id, true).unwrap();
+        cluster.advance_time(Duration::from_secs(55));
+        if is_read_meanwhile {
+            assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+        }
+        cluster.move_lease_to(bob.key.cell, first_holder);
+        alice.set_cell_reachable(false);
+        assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+    }
 }
 
 #[test]
@@ -258,13 +262,13 @@ fn old_counts_leave_the_cell_and_still_change() {
     let [alice, bob, carol] = sign_up_users(&cluster);
     let post_ids = create_posts(alice, 0..40);
     let measure_state = |user: TestUser| -> usize {
-        // The counts that readers may have seen have a bound of their own.
+        // The copies of counts for the cell's readers have bounds of their own.
         let mut state = zimra_social::CellState::from_cell(user.key.cell);
         cluster
             .get_state(user.key.cell)
             .take_checkpoint()
             .for_each(|it| state.load_chunk(&it).unwrap());
-        state.shown_counts = Default::default();
+        (state.shown_counts, state.uncached_counts) = Default::default();
         state.take_checkpoint().map(|chunk| chunk.len()).sum()
     };
     let archive_all = || {
