@@ -140,7 +140,7 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
         });
         let may_lack_copies = || {
             batches.is_some()
-                && key[1] == b'F'
+                && matches!(key[1], b'F' | b'f')
                 && values.keys().all(|it| expected.contains(it))
                 && is_upload_open(cluster, cell, suffix)
         };

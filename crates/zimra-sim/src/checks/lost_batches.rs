@@ -50,7 +50,8 @@ fn list_entries(
 }
 
 /// Returns whether `cell` counts the file with the key `suffix` as an open upload. If a recovery has lost
-/// its completion, the holders of that time keep its bytes until it expires, and no later one needs them.
+/// its completion, the holders of that time keep its bytes and their index entry until it expires, and no
+/// later one needs them.
 pub(super) fn is_upload_open(cluster: &Cluster, cell: CellId, suffix: &[u8]) -> bool {
     let Some((owner, [purpose, sequence @ ..])) = suffix.split_first_chunk() else { return false };
     let name = MediaName {
