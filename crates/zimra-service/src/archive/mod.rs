@@ -21,6 +21,7 @@ mod candidates;
 mod capacity;
 mod cell_calls;
 mod chunks;
+mod copy_timeout;
 mod early_erasures;
 mod healing;
 mod holder;

@@ -3,25 +3,21 @@
 //! It replays them in order through the ordinary write path, so its version is its progress. Repair
 //! therefore costs only what is missing, resumes after a restart, and outlasts the cell's leases.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use zimra_protocol::{ErrorCode, SatelliteId, WorkClass, WriteKind};
+use zimra_protocol::{SatelliteId, WorkClass, WriteKind};
 
 use super::PartitionId;
-use super::calls::{BACKGROUND_OPTIONS, ReadBatches, call_holder, probe_copy, run_holder_job};
+use super::calls::{ReadBatches, call_holder, probe_copy, run_holder_job};
+use super::copy_timeout::CopyTimeout;
 use super::holder::Batch;
 use super::media::copy_batch_files;
 use super::obsolete_copies::finish_drop;
 use super::placement::Placement;
 use super::reconciliation::register_copy;
-use crate::{CallOptions, Service};
-
-/// The largest batch takes this long on a link of about 50 kbit/s.
-const MAX_COPY_TIMEOUT: Duration = Duration::from_secs(160);
+use crate::Service;
 
 /// `placement` is that of the call which the holder has refused.
 pub(super) fn start_repair(
@@ -60,12 +56,7 @@ pub(super) async fn repair_partition(
     }
     register_copy(service, partition, stored);
     let peers = Vec::from_iter(stored.list_members().filter(|&member| member != own_id));
-    let repair = Repair {
-        service,
-        partition,
-        placement: stored,
-        timeout: Cell::new(BACKGROUND_OPTIONS.timeout),
-    };
+    let repair = Repair { service, partition, placement: stored, timeout: CopyTimeout::new() };
     let mut source = None;
     loop {
         // A repair that is shed resumes later: the reconciliation or the cell's probe repeats it.
@@ -88,8 +79,7 @@ struct Repair<'a> {
     service: &'a Service,
     partition: PartitionId,
     placement: Placement,
-    /// The timeout of a copy, which adapts to the rate of the link.
-    timeout: Cell<Duration>,
+    timeout: CopyTimeout,
 }
 
 impl Repair<'_> {
@@ -119,23 +109,13 @@ impl Repair<'_> {
     /// A batch cannot be split, so after a timeout a peer that answers a small call gets more time.
     async fn fetch_batches(&self, version: u64, peer: SatelliteId) -> Option<Vec<Batch>> {
         let Self { service, partition, .. } = *self;
-        loop {
-            let (timeout, start) = (self.timeout.get(), service.host.get_time().monotonic);
-            let options = CallOptions { timeout, ..BACKGROUND_OPTIONS };
-            let call = ReadBatches { partition, version };
-            match call_holder(service, partition, peer, call, options).await {
-                Err(it) if it.code == ErrorCode::OutcomeUnknown && timeout < MAX_COPY_TIMEOUT => {}
-                Err(_) => return None,
-                Ok(batches) => {
-                    // A lost frame raises the timeout too, which would delay the retry of the next one.
-                    let duration = service.host.get_time().monotonic - start;
-                    self.timeout.set((2 * duration).max(BACKGROUND_OPTIONS.timeout));
-                    return Some(batches);
-                }
-            }
+        let read_batches = async |options| {
+            call_holder(service, partition, peer, ReadBatches { partition, version }, options).await
+        };
+        let has_batches = async || {
             let reply = probe_copy(service, partition, peer, u64::MAX).await;
-            reply.ok().filter(|copy| copy.stored_version > version)?;
-            self.timeout.set(2 * timeout);
-        }
+            reply.is_ok_and(|copy| copy.stored_version > version)
+        };
+        self.timeout.run_read(service, read_batches, has_batches).await
     }
 }

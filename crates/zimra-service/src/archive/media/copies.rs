@@ -6,7 +6,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::Shared;
@@ -18,19 +17,16 @@ use super::StoredFile;
 use super::blocks::{BLOCK_BYTES, Blocks, count_blocks, join_blocks, list_runs, merge_blocks};
 use super::calls::{ListBlocks, ReadBlocks, run_media_job};
 use super::holder::{PendingFile, StoreResult};
+use crate::Service;
 use crate::archive::PartitionId;
 use crate::archive::calls::{BACKGROUND_OPTIONS, call_holder};
+use crate::archive::copy_timeout::CopyTimeout;
 use crate::archive::holder::Batch;
 use crate::archive::placement::Placement;
 use crate::archive::reconciliation::register_copy;
 use crate::steps::STEP_BYTES;
-use crate::{CallOptions, Service};
 
 const MAX_CONCURRENT_COPIES: usize = 8;
-/// For the repeat of a read whose peer answers a small call. All concurrent reads take this long on a
-/// link of about 50 kbit/s.
-const SLOW_READ_OPTIONS: CallOptions =
-    CallOptions { timeout: Duration::from_secs(160), ..BACKGROUND_OPTIONS };
 
 type CopyResult = Result<StoreResult, Error>;
 type SharedCopy = Shared<oneshot::Receiver<CopyResult>>;
@@ -110,17 +106,15 @@ async fn fetch_blocks(
     blocks: &mut Blocks,
 ) -> Option<()> {
     let flags = blocks.iter().zip(listing).map(|(block, &is_listed)| block.is_none() && is_listed);
+    let read_blocks = async |indexes, options| {
+        call_holder(service, file.partition, peer, ReadBlocks(file, indexes), options).await
+    };
+    let timeout = CopyTimeout::new();
     for indexes in list_runs(flags, STEP_BYTES / BLOCK_BYTES) {
-        let read_blocks = |options| {
-            call_holder(service, file.partition, peer, ReadBlocks(file, indexes.clone()), options)
-        };
-        let mut reply = read_blocks(BACKGROUND_OPTIONS).await;
-        if reply.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown) {
-            let probe = ReadBlocks(file, 0..0);
-            call_holder(service, file.partition, peer, probe, BACKGROUND_OPTIONS).await.ok()?;
-            reply = read_blocks(SLOW_READ_OPTIONS).await;
-        }
-        merge_blocks(&mut blocks[indexes], reply.ok()??);
+        let read = async |options| read_blocks(indexes.clone(), options).await;
+        let probe = async || read_blocks(0..0, BACKGROUND_OPTIONS).await.is_ok();
+        let reply = timeout.run_read(service, read, probe).await??;
+        merge_blocks(&mut blocks[indexes], reply);
     }
     Some(())
 }
