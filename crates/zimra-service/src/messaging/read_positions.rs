@@ -11,8 +11,9 @@ use super::Membership;
 use super::recounts::recount_rows;
 
 /// Returns whether a send must raise the position itself, or may have to because the cell has left.
+/// A former holder's replica may lack the command that has detached the position.
 pub(super) fn is_detached(Membership { service, caller, conversation }: Membership<'_>) -> bool {
-    (service.host.peek_cell(caller.cell))
+    (service.host.read_cell(caller.cell).ok())
         .is_none_or(|state| state.messaging.inboxes.is_read_position_detached(caller, conversation))
 }
 

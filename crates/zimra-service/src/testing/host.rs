@@ -105,7 +105,10 @@ impl Host for TestHost {
         if self.world.released_cell.get() == Some(cell) {
             return Some(Ref::map(self.world.cells.borrow(), |cells| &cells[&cell].state));
         }
-        self.read_cell(cell).ok()
+        self.read_cell(cell).ok().or_else(|| {
+            let replica = self.world.lagging_replica.borrow();
+            Ref::filter_map(replica, |it| it.as_ref().filter(|state| state.cell == cell)).ok()
+        })
     }
 
     fn propose(

@@ -138,6 +138,14 @@ impl TestCluster {
         self.world.released_cell.set(Some(cell));
     }
 
+    /// Like [`Self::move_lease`], but the previous holder keeps a replica that gets no further entry.
+    pub(crate) fn move_lease_with_lagging_replica(&self, cell: CellId) {
+        let mut replica = CellState::from_cell(cell);
+        self.get_state(cell).take_checkpoint().for_each(|it| replica.load_chunk(&it).unwrap());
+        self.world.lagging_replica.replace(Some(replica));
+        self.move_lease(cell);
+    }
+
     /// Moves the lease as for a large cell. The caller supplies the previous holder's effects.
     pub(crate) fn move_lease_with_drain(&self, cell: CellId, drain_duration: Duration) {
         self.world.move_lease(cell, self.world.select_satellite(), drain_duration);

@@ -72,6 +72,8 @@ pub(super) struct World {
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
     /// The cell whose previous holder is handling the end of its lease, and still has its replica.
     pub(super) released_cell: Cell<Option<CellId>>,
+    /// The state that all but its cell's holder have as a replica.
+    pub(super) lagging_replica: RefCell<Option<CellState>>,
     pub(super) faults: Cell<NetworkFaults>,
     /// The time that each byte adds to the delay of a message between two satellites.
     pub(super) byte_delay: Cell<Duration>,
@@ -114,6 +116,7 @@ impl World {
             push_sender: Arc::default(),
             handles: RefCell::default(),
             released_cell: Cell::default(),
+            lagging_replica: RefCell::default(),
             faults: Cell::default(),
             byte_delay: Cell::default(),
             extra_delay: Cell::default(),

@@ -1,6 +1,6 @@
 //! Sends that name how far their sender has read.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use zimra_protocol::api::SendOptions;
 
 use super::*;
@@ -40,6 +40,26 @@ fn send_raises_the_read_position_only_to_its_read_sequence() {
         assert_eq!(get_numbers(sender), (14, 14, 0));
         cluster.execute_request(&build_queued_send(sender, id, u64::MAX)).unwrap();
         assert_eq!(get_numbers(sender), (15, 15, 0));
+    }
+}
+
+#[test]
+fn send_raises_a_position_that_the_next_holder_detaches_meanwhile() {
+    for delay_ms in (0..150).step_by(10) {
+        let cluster = create_cluster();
+        let (_, sender, conversation_id) = create_far_pair(&cluster);
+        let (text, cell) = ("text".into(), sender.key.cell);
+        let send = ConversationRequest::SendMessage { conversation_id, text, options: None };
+        let requests = [sender.build_request(send), build_queued_send(sender, conversation_id, 0)];
+        let send_after_handoff = async {
+            cluster.get_access_service().sleep_for(Duration::from_millis(delay_ms)).await;
+            cluster.move_lease_with_lagging_replica(cell);
+            cluster.get_holder(cell).handle_request(&requests[1], 0).await.unwrap();
+        };
+        let (result, ()) =
+            cluster.block_on(join(cluster.send_request(&requests[0]), send_after_handoff));
+        let Ok(Response::Message(message, _)) = result else { panic!("the send got {result:?}") };
+        assert_eq!(get_numbers(sender).1, message.sequence, "the handoff was at {delay_ms} ms");
     }
 }
 
