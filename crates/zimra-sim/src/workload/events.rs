@@ -12,6 +12,8 @@ use super::connection::{Connection, ReceiveError};
 
 /// How often a stream without events checks whether it should end.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the pings of `zimra_client` make a stream leave a paused satellite.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn start_stream(session: Rc<Session>) {
     let simulation = session.device.simulation.clone();
@@ -65,7 +67,7 @@ impl Session {
         let mut connection = Connection::new(simulation, address, frame);
         let start = simulation.get_time();
         let end = start + simulation.random.draw_duration(500..10_000);
-        let mut is_first_frame = true;
+        let (mut is_first_frame, mut pong_time) = (true, start);
         while simulation.get_time() < end && !simulation.workload.are_streams_closing.get() {
             match connection.receive_frame(IDLE_INTERVAL).await {
                 Ok(ServerFrame::Events { events, cursor, .. }) => {
@@ -94,6 +96,12 @@ impl Session {
                 Ok(frame) => return Err(format!("an event stream received {frame:?}")),
                 Err(ReceiveError::Closed) => break,
                 Err(ReceiveError::Timeout) => {}
+            }
+            let now = simulation.get_time();
+            if simulation.cluster.borrow().satellites[&address.satellite].responsive_since <= now {
+                pong_time = now;
+            } else if now - pong_time >= SILENCE_TIMEOUT {
+                break;
             }
         }
         Ok(())
