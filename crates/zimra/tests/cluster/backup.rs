@@ -211,13 +211,18 @@ impl Workload {
         let numbers =
             Vec::from_iter(list_texts(&posts).iter().map(|it| it.parse::<usize>().unwrap()));
         assert!(numbers[0] >= minimum && (2..=3).contains(&numbers.len()), "{numbers:?}");
-        for (post, number) in posts["items"].as_array().unwrap().iter().zip(numbers) {
+        for (post, number) in posts["items"].as_array().unwrap().iter().zip(numbers.clone()) {
             let path = format!("/v1/media/{}", get_text(&post["attachments"][0], "media_id"));
             let mut response = follower.send_raw_request("GET", &path, &[], "");
             let content = response.body_mut().read_to_string().unwrap();
+            // A deletion commits that of the files first, and this one was not acknowledged at the cut.
+            if numbers.get(2) == Some(&number) && response.status() == 404 {
+                println!("the cut is within the deletion of post {number}");
+                continue;
+            }
             assert!(
                 content == generate_content(number),
-                "file {number} gives {}",
+                "file {number} of {numbers:?} gives {}",
                 response.status()
             );
         }
