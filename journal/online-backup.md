@@ -54,6 +54,7 @@ A file that is created later must stay out: after a restore, its name is given t
   the frames, its restored cluster was still unhealthy after 120 s (one run).
 - `tests/audit/backup` took 17 backups in two runs, each with a random fault, under 52,000 requests. Six lacked one satellite. Neither the restored clusters nor the running ones had a violation.
 - The test of a full disk first failed, because its fault came after that satellite's download. The fault tests now pause the command until the fault has had its effect.
+- One restore listed a post whose file was unreadable. A deletion commits that of the files first, so a cut, like a failover, can fall between its two commits. That run's status code was not kept; the case recurred in 1 of 24 later runs, as a 404 of the post being deleted. The test now permits only that.
 - Each backup seals a segment, whose 128 KiB of preallocated zeros later backups copy too: nine in a row grew from 12.8 to 44.0 MiB on 32 lightly loaded satellites. They go with their segments.
 
 ## The latency target is missed
