@@ -46,13 +46,13 @@ fn check_fixture(archive: &Path) {
     let recordings: [Recording; 3] = serde_json::from_slice(&recordings).unwrap();
     let newcomer = User::sign_up(&server, "newcomer");
     for Recording { token, responses_by_path } in &recordings {
-        if *token == recordings[2].token {
-            end_block(
+        // The member's only row is a group with unread messages of its blocker, which count again.
+        let is_unblocked = *token == recordings[2].token
+            && end_block(
                 &newcomer.with_token(&recordings[1].token),
                 &newcomer.with_token(token),
                 responses_by_path,
             );
-        }
         for (path, expected) in responses_by_path {
             let (user, mut expected) = (newcomer.with_token(token), expected.clone());
             if path.starts_with("/v1/feed") {
@@ -68,8 +68,9 @@ fn check_fixture(archive: &Path) {
             let actual = user.get(path);
             if path == "/v1/conversations" {
                 let rows = expected["items"].as_array_mut().unwrap().iter_mut();
-                let rows =
-                    rows.filter_map(|row| recount_row(row, responses_by_path).then_some(row));
+                let rows = rows.filter_map(|row| {
+                    (recount_row(row, responses_by_path) || is_unblocked).then_some(row)
+                });
                 let recounted_rows = json!(Vec::from_iter(rows));
                 let since = get_text(&expected, "since_cursor");
                 let refresh = user.get(&format!("{path}?since={since}"));
@@ -99,16 +100,23 @@ fn check_fixture(archive: &Path) {
     }
 }
 
-/// Checks that the stored block hides the reply of `blocker`. Ends it for the recordings of versions up to 0.5.0, which show that reply.
-fn end_block(blocker: &User, member: &User, responses_by_path: &BTreeMap<String, Value>) {
+/// Checks that the stored block hides the reply and the group's messages of `blocker`. Ends it for the recordings
+/// of versions up to 0.5.0, which show both, and returns whether it did.
+fn end_block(blocker: &User, member: &User, responses_by_path: &BTreeMap<String, Value>) -> bool {
     let path = responses_by_path.keys().find(|path| path.ends_with("/replies")).unwrap();
     assert_eq!(member.get(path)["items"], json!([]));
+    // The author has sent half of the messages, and deleted one.
+    let [row] = &member.get("/v1/conversations")["items"].as_array().unwrap().clone()[..] else {
+        panic!("expected one row")
+    };
+    assert_eq!(row["unread_count"], RECORD_COUNT / 2 - 1);
     if responses_by_path[path]["items"] == json!([]) {
-        return;
+        return false;
     }
     let member_id = get_text(&responses_by_path["/v1/accounts/me"], "account_id");
     blocker.expect_success("DELETE", &format!("/v1/blocks/{member_id}"), "", Value::Null);
     wait_until("the block has ended", || member.get(path)["items"] != json!([]));
+    true
 }
 
 /// Corrects the `unread_count` of a recorded `row`, in which versions up to 0.3.0 counted deleted
@@ -118,7 +126,8 @@ fn recount_row(row: &mut Value, responses_by_path: &BTreeMap<String, Value>) -> 
     let page = &responses_by_path[&format!("/v1/conversations/{id}/messages?after=0&limit=200")];
     let messages = page["items"].as_array().unwrap().iter();
     let is_unread = |it: &&Value| it["sequence"].as_u64() > row["read_sequence"].as_u64();
-    let count = json!(messages.filter(is_unread).filter(|it| it["kind"] == "text").count());
+    let is_shown = |it: &&Value| it["kind"] == "text" && it["withheld"].is_null();
+    let count = json!(messages.filter(is_unread).filter(is_shown).count());
     std::mem::replace(&mut row["unread_count"], count.clone()) != count
 }
 
