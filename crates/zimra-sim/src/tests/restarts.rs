@@ -44,3 +44,13 @@ fn archive_holders_that_are_lost_stopped_or_cut_off_are_replaced_and_drop_their_
         assert!(report.violations.is_empty(), "{report}");
     }
 }
+
+/// See journal/bugs/healing-with-files-under-loss.md.
+#[test]
+#[ignore = "takes minutes: cargo test --release -p zimra-sim healing_with_files -- --ignored"]
+#[should_panic(expected = "was not replaced in")]
+fn healing_with_files_ends_in_time_in_every_seed() {
+    for report in (1..150).step_by(2).map(simulate_archive_healing) {
+        assert!(report.violations.is_empty(), "{report}");
+    }
+}
