@@ -56,5 +56,7 @@ The larger batches alone explain the rows that keep up. The last three need the 
 
 That limit of 4.5 MB/s ended with [flow control for each stream](../stream-flow-control.md).
 
+No design keeps up with all that the rate limits permit, because a group's 800 MB a second exceed the links. `stream_keeps_up_with_20_000_far_events_a_second` is expected to fail.
+
 **Tests.** `messaging/tests/busy_streams.rs`, and random sequences of passes in `stream_passes.rs` of `zimra-social`.
 Without turns, the quiet conversations of its overload test wait 19.7 s, and with them at most 5.4 s. Without larger batches, its test of the rate fails too.

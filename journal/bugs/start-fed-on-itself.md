@@ -33,3 +33,6 @@ They were measured only together, in one run each, on otherwise idle cores of a 
 On 4 cores, 50-60 satellites answer no status request. That is about the number of arbiters and directory voters, which every cell asks, and which get only one thread's share of the machine.
 The requests to them should wait for their answers instead of a timer: one request to a silent peer, and the others once it has answered. By reading, a candidate whose round trips
 exceed a second also starts a new vote on old pre-votes, before its last one is answered.
+
+The simulator shows such a limit with one cell. If every turn waits 400 ms for a core, the cell has a holder after 11 s; with 600 or 800 ms after about 60 s; and with 1.2 s not within 2 minutes.
+`cell_gets_a_holder_after_a_starved_start` is expected to fail. The simulator has no handshakes between satellites.

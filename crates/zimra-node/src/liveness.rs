@@ -254,7 +254,7 @@ mod tests {
             let result = std::panic::catch_unwind(check);
             is_finished.store(true, Relaxed);
             worker.thread().unpark();
-            result.unwrap();
+            result.unwrap_or_else(|payload| std::panic::resume_unwind(payload));
         });
     }
 
@@ -279,6 +279,19 @@ mod tests {
             assert!(clock.is_starved(start + 1000 * HEARTBEAT_INTERVAL));
             while read_runnable_cpu_time(clock.thread_id) < Some(limit + ELECTION_TIMEOUT) {}
             assert!(!clock.is_starved(start + 1000 * HEARTBEAT_INTERVAL));
+        });
+    }
+
+    /// A known issue. Until it has had enough CPU time, such a thread is like one with a long turn.
+    #[test]
+    #[should_panic(expected = "the runner keeps its leases")]
+    fn runner_that_computes_without_end_on_a_saturated_machine_is_hung_within_2_s() {
+        let (liveness, start) = (&Liveness::default(), read_monotonic_clock());
+        watch_work(liveness, std::hint::spin_loop, |clock| {
+            clock.record_turn_end(start, Some(start), false);
+            // The thread has had almost none of that time, as on a saturated machine.
+            let progress = liveness.get_progress(start + Duration::from_secs(2));
+            assert_eq!(progress, Progress::Hung, "the runner keeps its leases");
         });
     }
 

@@ -133,6 +133,21 @@ fn stream_keeps_up_with_a_far_conversation_also_while_its_reader_roams() {
     }
 }
 
+/// A known issue. The rate limits of a group permit more than any link carries.
+#[test]
+#[should_panic(expected = "an event was late")]
+fn stream_keeps_up_with_20_000_far_events_a_second() {
+    let cluster = create_cluster();
+    let mut fixture = Fixture::new(&cluster, 1);
+    let mut stream = fixture.open_stream(false);
+    for _ in 0..800 {
+        fixture.send_messages(0, 1000, 10);
+        fixture.receive_events(&mut stream);
+        let delay = fixture.list_delays()[0];
+        assert!(delay <= Duration::from_secs(10), "an event was late by {delay:?}");
+    }
+}
+
 #[test]
 fn conversations_beyond_the_rate_of_a_stream_delay_no_other() {
     for (is_roaming, busy_count) in [(false, 1), (true, 1), (false, 5)] {
