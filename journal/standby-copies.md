@@ -81,7 +81,7 @@ the erasure of deleted text on a standby that is cut off or restarted, and that 
 
 ## Open
 
-- **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices. One announcement for the set was not built.
+- **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices, which are now [paced](paced-announcements.md). One announcement for the set was not built.
   It needs a relay that answers for the notices: a cell would stall them while it is unavailable, and a task in memory needs a new command, because a cell's recovery count can change meanwhile.
 - **The copy is no witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It could show older losses, for one more distant call in every recovery election.
   Until then, a cell that continues from such disks overwrites the copy.
