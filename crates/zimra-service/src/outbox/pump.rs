@@ -17,6 +17,7 @@ use zimra_social::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 
 use super::MAX_BUFFERED_BYTES;
 use super::age::commit_age;
+use super::announcements::compute_quota;
 use super::batches::{Batch, Batches};
 use super::budget::get_step_cost;
 use super::receiver::{CommitNow, RelayOnTick, compute_call_timeout};
@@ -99,6 +100,7 @@ impl Pump {
 
     async fn run_round(&self, service: &Service) {
         let mut step = Step::default();
+        let mut announcement_quota = compute_quota(service.host.get_queue_delay());
         for cells in Vec::from_iter(self.ready_cells.take()).chunks(PREFETCH_BATCH_LENGTH) {
             self.prefetch_records(service, cells);
             for &cell in cells {
@@ -106,7 +108,7 @@ impl Pump {
                     self.send_step(service, std::mem::take(&mut step));
                     service.sleep_for(Duration::ZERO).await;
                 }
-                self.add_cell(service, cell, &mut step);
+                self.add_cell(service, cell, &mut step, &mut announcement_quota);
             }
         }
         self.send_step(service, step);
@@ -127,13 +129,19 @@ impl Pump {
         }));
     }
 
-    fn add_cell(&self, service: &Service, cell: CellId, step: &mut Step) {
+    fn add_cell(
+        &self,
+        service: &Service,
+        cell: CellId,
+        step: &mut Step,
+        announcement_quota: &mut usize,
+    ) {
         // Any committed state gives valid notices, so no read lease is needed.
         let Some((source, state)) = self.get_source(cell).zip(service.host.peek_cell(cell)) else {
             return;
         };
         let queue = state.outbox.get_queue(self.class);
-        source.borrow_mut().start_step(&state, service.host.get_time());
+        source.borrow_mut().start_step(&state, service.host.get_time(), announcement_quota);
         commit_age(service, &state, self.class, &mut source.borrow_mut());
         if self.in_flight_bytes.get() < MAX_BUFFERED_BYTES
             && step.add_source(service, &state, self.class, &source)

@@ -188,7 +188,12 @@ impl Source {
     }
 
     /// Reads the new entries of its queue, as far as one step could send them.
-    pub(super) fn start_step(&mut self, state: &CellState, Now { monotonic: now, wall }: Now) {
+    pub(super) fn start_step(
+        &mut self,
+        state: &CellState,
+        Now { monotonic: now, wall }: Now,
+        announcement_quota: &mut usize,
+    ) {
         let queue = state.outbox.get_queue(self.class);
         let entry_count = get_step_cost(self.class) / NOTICE_COST;
         for (position, topic, version) in queue.list_entries(self.read_position).take(entry_count) {
@@ -220,7 +225,7 @@ impl Source {
                 self.await_settlement();
             }
         }
-        for attempt in self.announcements.take_due_attempts(wall) {
+        for attempt in self.announcements.take_due_attempts(wall, announcement_quota) {
             self.add_attempt(attempt, now);
             self.close_part(attempt.position, 0);
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zimra_orbit::Location;
-use zimra_protocol::SatelliteId;
 use zimra_protocol::api::{PostRequest, Response, SyncPosition};
+use zimra_protocol::{CellId, SatelliteId};
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::recovery::RecoveryNotice;
 
@@ -195,13 +195,37 @@ fn last_post_of_every_burst_arrives_under_random_faults() {
     }
 }
 
-#[test]
-fn recoveries_of_many_cells_reach_each_other_cell_together_and_load_every_tick_alike() {
-    let (cluster, recovered_count) = (TestCluster::new(), 8);
+fn create_many_cells(cluster: &TestCluster) -> Vec<CellId> {
     let locate_cell = |index| Location::new(f64::from(index / 40), f64::from(index % 40)).unwrap();
     let cells = Vec::from_iter((0..1200).map(|index| locate_cell(index).to_cell()));
     cells.iter().for_each(|&cell| drop(cluster.get_holder(cell)));
     cluster.advance_time(Duration::from_secs(2));
+    cells
+}
+
+fn count_informed_cells(cluster: &TestCluster, recovered_cell: CellId, cells: &[CellId]) -> usize {
+    let notice = RecoveryNotice::from_state(&cluster.get_state(recovered_cell));
+    cells.iter().filter(|&&it| !cluster.get_state(it).announcements.is_new(notice)).count()
+}
+
+#[test]
+fn announcements_slow_down_while_cpu_time_is_short_and_end_within_a_period_afterwards() {
+    let (cluster, period) = (TestCluster::new(), BULK_INTERVAL * PHASE_COUNT as u32);
+    let cells = create_many_cells(&cluster);
+    cluster.set_queue_delay(Duration::from_secs(1));
+    cluster.prepare_forced_recovery(cells[0])();
+    cluster.advance_time(period);
+    let informed_count = count_informed_cells(&cluster, cells[0], &cells);
+    assert!((100..cells.len() / 2).contains(&informed_count), "{informed_count}");
+    cluster.set_queue_delay(Duration::ZERO);
+    cluster.advance_time(period + 2 * BULK_INTERVAL);
+    assert_eq!(count_informed_cells(&cluster, cells[0], &cells), cells.len());
+}
+
+#[test]
+fn recoveries_of_many_cells_reach_each_other_cell_together_and_load_every_tick_alike() {
+    let (cluster, recovered_count) = (TestCluster::new(), 8);
+    let cells = create_many_cells(&cluster);
     let (recovered_cells, other_cells) = cells.split_at(recovered_count);
     let count_commands =
         || other_cells.iter().map(|&it| cluster.count_proposals(it)).sum::<usize>();
@@ -220,7 +244,6 @@ fn recoveries_of_many_cells_reach_each_other_cell_together_and_load_every_tick_a
     assert!(count_commands() - initial_count <= 2 * other_cells.len(), "{command_counts:?}");
     assert!(command_counts.iter().all(|&it| it < other_cells.len() / 5), "{command_counts:?}");
     for &recovered_cell in recovered_cells {
-        let notice = RecoveryNotice::from_state(&cluster.get_state(recovered_cell));
-        assert!(cells.iter().all(|&it| !cluster.get_state(it).announcements.is_new(notice)));
+        assert_eq!(count_informed_cells(&cluster, recovered_cell, &cells), cells.len());
     }
 }
