@@ -41,7 +41,8 @@ A group must not wait for an unreachable cell, so that check was skipped at firs
 | **The group records the addition, and keeps the account out of its members until its cell answers** | Chosen. Every rule that reads the members excludes it without a new test. |
 
 At first a confirmation sent the account one notice of all its records. A randomized test of the outbox then missed the event of a deletion from before it. So the outbox now holds the group's notices
-for that cell until the confirmation, which delays nothing: both wait for the same cell.
+for that cell until the confirmation, since both wait for the same cell. That made a deadlock, which a tester found on real processes: a refusal waited, like an erasure, for the backlog of each member's cell that is not
+known to be unreachable, and nothing probed a cell whose whole backlog was held. A refusal now waits for no backlog, and such a cell counts as unreachable.
 
 Others see the record and the list entry meanwhile, and no design avoids that. The group's cell has the same inputs whether or not the unreachable cell suspended the account just before the outage. It must acknowledge
 the addition of an account in good standing, whose adder then reads it back (P3). So it does the same for the other, and only the effect can wait.

@@ -9,7 +9,7 @@ use zimra_protocol::api::ContactPolicy;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{Admission, ConfirmMember, NewConversation, RefuseConversation};
 
-use super::promotions::admit_change;
+use super::promotions::pace_change;
 use crate::Service;
 use crate::steps::STEP_ITEM_COUNT;
 use crate::writes::WriteId;
@@ -86,7 +86,8 @@ async fn confirm_member(
     let admission = read_admissions(service, adder, &[account]).await?.pop().flatten();
     let admission = admission.ok_or(ErrorCode::Unavailable)?;
     if admission != Admission::Admitted {
-        admit_change(service, conversation).await?;
+        // It must not wait for the backlog, which it releases. The additions bound these changes.
+        pace_change(service, conversation).await?;
     }
     let now = service.host.get_time().wall;
     let command = ConfirmMember { conversation, account, adder, admission, now };

@@ -5,8 +5,9 @@ use futures::{StreamExt, stream};
 use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::messaging::PromoteMember;
 
-use super::sender_erasure::{MAX_CALL_DURATION, admit_updates};
+use super::sender_erasure::{MAX_CALL_DURATION, pace_updates};
 use crate::Service;
+use crate::outbox::check_spare_capacity;
 use crate::steps::STEP_ITEM_COUNT;
 
 /// Makes one attempt for each queued group of `cell`. A failure holds back no other group.
@@ -19,20 +20,21 @@ pub(crate) async fn promote_members(service: &Service, cell: CellId) -> Result<(
     attempts.buffer_unordered(STEP_ITEM_COUNT).fold(Ok(()), async |all, one| all.and(one)).await
 }
 
+/// A promotion updates the inbox of every member, so it shares the rate of erasures.
 async fn promote_member(service: &Service, conversation: ConversationKey) -> Result<(), Error> {
-    admit_change(service, conversation).await?;
+    check_spare_capacity(service, conversation)?;
+    pace_change(service, conversation).await?;
     let command = PromoteMember { conversation, now: service.host.get_time().wall };
     service.propose_command(conversation.get_home_cell(), command).await
 }
 
-/// A change that no user requests updates the inbox of every member, so it shares the rate of erasures.
-pub(super) async fn admit_change(service: &Service, group: ConversationKey) -> Result<(), Error> {
+/// Waits until the worker may propose a change that updates the inbox of every member of `group`.
+pub(super) async fn pace_change(service: &Service, group: ConversationKey) -> Result<(), Error> {
     let inbox_count = service
         .host
         .read_cell(group.get_home_cell())?
         .messaging
         .conversations
         .count_participants(group);
-    let deadline = service.host.get_time().monotonic + MAX_CALL_DURATION;
-    admit_updates(service, group, inbox_count, deadline).await
+    pace_updates(service, inbox_count, service.host.get_time().monotonic + MAX_CALL_DURATION).await
 }

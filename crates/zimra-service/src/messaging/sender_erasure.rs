@@ -107,6 +107,15 @@ pub(super) async fn admit_updates(
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
     check_spare_capacity(service, conversation)?;
+    pace_updates(service, update_count, deadline).await
+}
+
+/// Like [`admit_updates`], whatever the outbox holds.
+pub(super) async fn pace_updates(
+    service: &Service,
+    update_count: usize,
+    deadline: MonotonicTime,
+) -> Result<(), Error> {
     let next_start = &service.messaging.erasure_schedule.0;
     let start = next_start.get().max(service.host.get_time().monotonic);
     if start > deadline {

@@ -182,6 +182,7 @@ pub(crate) fn check_backlog(
     if is_refused { Err(create_overloaded_error()) } else { Ok(()) }
 }
 
+/// A cell with an unconfirmed member counts as unreachable, because no retry probes it with a held notice.
 fn is_unreachable(
     service: &Service,
     cell: CellId,
@@ -190,6 +191,14 @@ fn is_unreachable(
 ) -> bool {
     let source = service.outbox.get_pump(class).get_source(cell);
     source.is_some_and(|source| source.borrow().is_unreachable(destination))
+        || class == DeliveryClass::Interactive
+            && service.host.peek_cell(cell).is_some_and(|state| {
+                state
+                    .messaging
+                    .conversations
+                    .list_unconfirmed_changes()
+                    .any(|(_, account, _)| account.cell == destination)
+            })
 }
 
 fn create_overloaded_error() -> Error {

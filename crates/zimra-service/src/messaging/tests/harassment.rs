@@ -242,6 +242,44 @@ fn addition_during_an_outage_takes_effect_only_if_the_accounts_cell_admits_it() 
 }
 
 #[test]
+fn held_notices_delay_no_erasure_and_not_the_refusal_that_releases_them() {
+    let cluster = create_cluster();
+    let [admin, deleted] = ["admin", "deleted"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let [member, suspended] =
+        ["member", "suspended"].map(|it| TestUser::sign_up(&cluster, it, DHAKA));
+    let [conversation_id, other_id] = [&[member][..], &[member, deleted]]
+        .map(|it| admin.create_conversation(it, Some("Group")).unwrap());
+    deleted.send_text(other_id, "text").unwrap();
+    set_suspended(suspended, true);
+    cluster.advance_time(DELIVERY_TIME);
+    let stream = member.subscribe(None);
+
+    member.set_cell_reachable(false);
+    admin
+        .execute(ConversationRequest::AddMember {
+            conversation_id,
+            account_id: suspended.id,
+            role: None,
+        })
+        .unwrap();
+    admin.send_text(conversation_id, "text").unwrap();
+    cluster.advance_time(5 * DELIVERY_TIME);
+    deleted.delete_account(PASSWORD).unwrap();
+    cluster.advance_time(10 * DELIVERY_TIME);
+    let erased_content = admin.list_history(other_id).remove(0).content;
+    member.set_cell_reachable(true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+
+    let mut messages = select_messages(&stream.take_events());
+    messages.retain(|it| it.conversation_id == conversation_id);
+    assert_eq!(
+        (erased_content, list_sequences(&messages)),
+        (MessageContent::Deleted, vec![1, 2, 3])
+    );
+    assert_eq!(messages[2].content, MessageContent::MemberRemoved { account: suspended.id });
+}
+
+#[test]
 fn member_that_is_added_and_removed_during_an_outage_reads_only_that_period() {
     let cluster = create_cluster();
     let [admin, member, _] = create_users(&cluster);
