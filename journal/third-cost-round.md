@@ -12,7 +12,7 @@ Stretched polls were disabled, except in their own row. Equal builds differ by a
 
 | Model | Load | Resembles |
 |---|---|---|
-| Light | 4,900 operations a second through gateways, from 36 cities of uneven size, with leases of 83 s | Fleet: 2,600-3,300 operations per core-second, 3.6-3.9 context switches and 0.37-0.39 syncs an operation |
+| Light | 4,900 operations a second through gateways, from 36 cities of uneven size, with leases of 83 s. The first comparisons had 3,650 from eight cities. | Fleet: 2,600-3,300 operations per core-second, 3.6-3.9 context switches and 0.37-0.39 syncs an operation |
 | Terminals | Half of that, with 32 sessions a terminal and owners by cell | `peak.toml`: 1,650 operations per core-second, a send p99 of 62 ms |
 | Busy | 9,800 a second in 80 adjacent cells | An average owner at the whole peak |
 
@@ -37,8 +37,8 @@ One profile of the light model, with the first three changes below. A sample cou
 | The archive, the allocator's threads and others | 2.9 | |
 
 **A quarter of the time is the work itself, and the rest follows events.** An operation causes 1.5 turns, of which 0.25 only read an emulated frame ahead of its arrival. No function of Zimra has 0.4%.
-The standby's share is that of short runs, with few compactions. It is 14% in `zimra-bench compare`, whose one cell writes half of its checkpoint every few seconds, and
-so explains that much of the batched send's rise from 16-20 us in 0.4.0 to 41. The archive's threads have 19% there.
+The standby's share is that of short runs, with few compactions. It is 14% in `zimra-bench compare`, whose one cell writes half of its checkpoint every few seconds.
+That is about 6 us of a batched send's 41, against 16-20 in 0.4.0. The archive's threads have 19% there, and the rest is flat.
 
 ## The regression
 
