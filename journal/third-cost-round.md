@@ -57,6 +57,13 @@ an operation, and their local send p99 was 6 and 5 ms higher. That latency is a 
 
 The first three together gave 2.7% and 2.4% in two runs. Only the counts are clearly outside the noise.
 
+Fleet on quiet 32-core machines, **one run each, on different machines**. The later build has all of these changes, and others:
+
+| Build | Operations per core-second | Handoff send p99; feed load p99, ms | Context switches; syncs an operation |
+|---|--:|---|---|
+| 67d812ef | 2,760 | 62; 30.7 | 3.39; 0.33 |
+| 6995d118 | 2,936 | 54; 29.6 | 3.28; 0.30 |
+
 ## What failed
 
 | Attempt | Result |
@@ -80,4 +87,4 @@ The first three together gave 2.7% and 2.4% in two runs. Only the counts are cle
 | 9 KB of memory | Cell state alone is 8.8 KB, and the standby's copy 1.9. |
 
 **One gain is unexplained.** [Huge pages for the code](code-in-huge-pages.md) save 10-15% where they work. On the development machine all 288 processes of a cluster had them, and `MADV_COLLAPSE` also succeeded for a file that was
-just written, evicted, or on `tmpfs`. On the machines that measure Fleet, two samples of `FilePmdMapped` were 0.
+just written, evicted, or on `tmpfs`. On the machines that measure Fleet, three samples of `FilePmdMapped` were 0.
