@@ -60,7 +60,9 @@ Refitting the headings (commit e7845fb3) hardly helps the hosts. It adds 14-28% 
 
 ## The default
 
-The fleet's fixed cost is about 21 cores for 167 owners, so 13 more should cost about 1.6. One machine gains nothing in return, and four hosts gain 5%. So a new cluster has
+On one machine at 2% of the peak (6995d118), the key lowered the busiest satellite's CPU time by 28%, with no error. But the fleet served 2,702 operations per core-second instead of 2,936,
+with 1.81 frames an operation instead of 1.60, and the send p99 during handoffs was 64 ms instead of 54. The runs were not alternated. One machine gains nothing for that 8%, and four hosts gain 5%.
+So a new cluster has
 `displacements = true` from eight hosts on. An existing cluster lacks the key and keeps its schedule, whose load its `host_strides` were selected for.
 
 With resolutions 4 and 5 the same table gives medians of 68,500 and 68,300, and maximums of 91,000 and 87,000. But it leaves a cell a phase offset of only 0.1 slots instead
