@@ -49,6 +49,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Directory shards never replaced a voter](directory-healing.md)
 - [Three old disks gave a stranger a lost account](cell-progress-in-the-directory.md)
 - [Forced recovery: never issue a lost number again](forced-recovery.md)
+- [A plane's recovery announced itself in one burst](paced-announcements.md)
 - [Invariants of replication in release builds](release-assertions.md)
 
 ## Storage
@@ -89,6 +90,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [An aggregator for post notices](notice-aggregator.md)
 - [The tail of a first load](first-load.md)
 - [Likes: gathered in the liker's cell, and counted in cached bodies](likes-and-counts.md)
+- [Counts that never go backward](counts-that-never-go-backward.md)
 
 ## Accounts and safety
 
@@ -110,6 +112,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [The client's side of a satellite, and the reads of a hot cell](hot-cell.md)
 - [A machine without idle cores](slowdown.md)
 - [When a whole machine is saturated](saturated-machines.md)
+- [The work that a shortage of CPU time creates](work-that-a-shortage-creates.md)
 - [The 2 s and 10 s limits are missed](missed-time-limits.md)
 - [State without a limit](limits-that-others-exhaust.md)
 
@@ -117,6 +120,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 
 - [The first changes for cost, measured together](first-cost-round.md)
 - [The second changes for cost, and two defaults](second-cost-round.md)
+- [Why a fleet costs more than 0.5.0, and what limits it](third-cost-round.md)
 - [The cost of a write above replication](cost-of-a-write.md)
 - [What healing, the progress entry and the write pipeline cost](cost-of-healing-and-progress.md)
 - [A busy worker under the real mix](busy-worker.md)

@@ -46,6 +46,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [An account's erasure waited for another's](erasure-waited-for-another-account.md)
 - [A full tail refused repeats, and gave no retry delay](full-tail-refused-repeats.md)
 - [An anonymous sign-in made an account's writes depend on the archive](future-key-of-a-guess.md)
+- [A holder with files is replaced slowly while a tenth of all frames is lost](healing-with-files-under-loss.md)
 - [An archive holder that never returned left two copies (K4)](holder-that-never-returns.md)
 - [A directory voter that knew no commit counted as a bad disk](lagging-first-holder-was-a-bad-disk.md)
 - [Deleted text outlasted a short retention (storage-4)](late-erasures.md)
@@ -92,6 +93,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [An own message stayed unread](own-message-stayed-unread.md)
 - [Paging through old conversations evicted the newest previews](paging-evicted-the-newest-previews.md)
 - [A queued send counted read messages as unread](queued-send-missed-the-read-position.md)
+- [A send at a handoff did not raise its read position](read-position-at-a-handoff.md)
 - [Recounts in many unreachable cells failed a list with `allow_unresolved`](recounts-in-unreachable-cells-fail-the-list.md)
 - [`since` repeated an unchanged row](since-repeated-a-row.md)
 - [A stranger's groups evicted an account's own conversations](stranger-evicted-conversations.md)
