@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The first changes for cost](first-cost-round.md) lowered no CPU time, because none was measured before it was kept. This round began with a workload
+[The first changes for cost](first-cost-round.md) lowered no CPU time, because none was measured before it was kept. The next changes began with a workload
 that fits eight cores, and with call graphs.
 
 ## Method

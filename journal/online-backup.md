@@ -68,7 +68,7 @@ One run each on a quiet 32-core machine, of `peak.toml` at scale 0.01 through ci
 | Satellites' cores | 12.4 | 13.1 |
 
 P1-P5 held in both. The cause was not measured. The median barely moved, which suggests the cuts more than the download: 1,584 satellites share one file system, and all link their files and answer
-a full status at the moment at which each busy log syncs a directory and a new segment. Nobody has measured a cluster of many hosts. Untried remedies, cheapest first:
+a full status at the moment at which each busy log syncs a directory and a new segment. A cluster of many hosts was not measured. Untried remedies, cheapest first:
 
 1. Spread the background linking over some seconds, which the stores' copy-on-write permits, and ask for the second status afterwards.
 2. Create and sync the snapshot's directory in a paced round before the cut. A satellite that restarts in between would count as cut.

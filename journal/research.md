@@ -2,8 +2,8 @@
 
 ## The problem
 
-The brief fixes the family: Earth-fixed cells, a numbered lease, replicas on the following
-satellites. It leaves open what makes such a system fail in practice. No production system of this
+The requirements fix the family: Earth-fixed cells, a numbered lease, replicas on the following
+satellites. They leave open what makes such a system fail in practice. No production system of this
 exact kind exists to copy, so the question was split in two: what does orbital computing know about
 moving state, and what do multi-Raft databases know about moving leases?
 
