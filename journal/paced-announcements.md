@@ -35,6 +35,7 @@ Five other cities post ten times a second through terminals with the default tim
 
 - The work is still quadratic. The run that became healthy sent 15 million notices, including repeats after handoffs, and used 550 core-seconds in all. Its profile was not taken; that of a failed run is flat.
 - On 4 cores the recovery still saturates the machine. Retries are not paced: each destination has its own window, so a cell repeats all its failed announcements at once.
+- These runs preceded the fix of [notices that went to the retired plane](bugs/notices-went-to-a-retired-plane.md), which may explain some failures.
 - The `full` profile has not been recovered on a quiet machine since this change.
 
 The tests are `recoveries_of_many_cells_reach_each_other_cell_together_and_load_every_tick_alike` and `announcements_slow_down_while_cpu_time_is_short_and_end_within_a_period_afterwards`.

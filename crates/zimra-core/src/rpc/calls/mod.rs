@@ -93,6 +93,8 @@ struct Call<T> {
     /// The attempts that have failed since the last election.
     failure_count: u32,
     guesses: Guesses,
+    /// Whether any attempt got `NotHolder`.
+    was_misrouted: bool,
     /// A refusal that waits for the other attempts. No further one is sent.
     refusal: Option<Box<Error>>,
 }
@@ -172,6 +174,7 @@ impl<T> Calls<T> {
             highest_lease_number: 0,
             failure_count: 0,
             guesses: Guesses::default(),
+            was_misrouted: false,
             refusal: None,
         });
         match call.request.destination {
@@ -249,6 +252,7 @@ impl<T> Calls<T> {
         let final_error = match (error.code, call.request.destination) {
             (_, Destination::Worker(_)) => Some(error),
             (ErrorCode::NotHolder, _) => {
+                call.was_misrouted = true;
                 if let Some(&(_, sent_at)) =
                     call.attempt_times.iter().take(attempts.newest.into()).next_back()
                 {
@@ -348,6 +352,11 @@ impl<T> Calls<T> {
                     self.insert_call(id, call);
                 }
                 destination => {
+                    // A call as short as a failover ends before an attempt can start a search, and
+                    // so would each of its repeats.
+                    if let (Destination::Holder(target), true) = (destination, call.was_misrouted) {
+                        self.search_for_voters(context, &call, target);
+                    }
                     if let (Destination::Worker(to), Some((_, sent_at))) =
                         (destination, call.attempt)
                     {
@@ -480,21 +489,27 @@ impl<T> Calls<T> {
         if is_allowed {
             self.send_attempt(context, id, call, target, holder);
             if reported.is_none() {
-                let has_failed = call.failure_count > 0;
-                let satellites = self.router.start_search(
-                    now,
-                    target,
-                    &call.guesses,
-                    has_failed,
-                    self.budget.work_share,
-                );
-                let worker = target.to_group(0).select_worker(self.worker_layout);
-                send_voter_queries(context, self.address, target, worker, &satellites);
+                self.search_for_voters(context, call, target);
             }
         } else {
             call.failure_count += 1;
             call.wake_at = now.monotonic + ATTEMPT_MARGIN;
         }
+    }
+
+    /// Sends a round of queries for the voters of `target`, if the guesses of `call` make one due.
+    fn search_for_voters(&mut self, context: &impl Context, call: &Call<T>, target: Target) {
+        let now = context.get_time();
+        let has_failed = call.failure_count > 0;
+        let satellites = self.router.start_search(
+            now,
+            target,
+            &call.guesses,
+            has_failed,
+            self.budget.work_share,
+        );
+        let worker = target.to_group(0).select_worker(self.worker_layout);
+        send_voter_queries(context, self.address, target, worker, &satellites);
     }
 
     fn send_attempt(

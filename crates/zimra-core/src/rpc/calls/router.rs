@@ -132,6 +132,13 @@ impl Router {
                 (entry.last_holder, entry.search) = (expired.last_holder, expired.search);
             }
         }
+        // The entry, or the report of a search, is from before the loss of a plane. Notices go to the
+        // first guess only, and would reach no satellite until the end of the tenure.
+        if matches!(target, Target::Cell(_))
+            && entry.candidates.iter().take(VOTER_COUNT).all(|it| self.peers.slots.is_retired(*it))
+        {
+            entry.candidates = create_entry().candidates;
+        }
         if !entry.is_successor_expected && now.wall + CONNECTION_LEAD >= entry.validity.end {
             entry.is_successor_expected = true;
             self.expected_peers.extend(entry.candidates.get(1));
@@ -255,6 +262,18 @@ mod tests {
         router.record_holder(target, Holder { lease_number: 4, satellite: tenures[0].owner });
         assert_eq!(router.guess_holder(now, target, 0), tenures[2].owner);
         assert_eq!(router.guess_holder(create_time(tenures[1].start), target, 0), tenures[1].owner);
+    }
+
+    #[test]
+    fn first_guess_is_no_retired_satellite_although_all_known_voters_were_retired_since() {
+        let (mut router, target, tenures) = create_router();
+        let now = create_time(tenures[0].start);
+        router.guess_holder(now, target, 0);
+        let slot = zimra_protocol::Slot { is_retired: true, ..Default::default() };
+        let retirements = router.entries[&target].candidates.iter().map(|&it| (it, slot));
+        Arc::make_mut(&mut router.peers.slots).merge_entries(retirements);
+        let guess = router.guess_holder(now, target, 0);
+        assert!(!router.peers.slots.is_retired(guess), "satellite {guess} is retired");
     }
 
     #[test]

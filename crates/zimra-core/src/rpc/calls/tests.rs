@@ -24,6 +24,7 @@ struct MockContext {
     resolution: Cell<Resolution>,
     queue_delay: Cell<Duration>,
     attempts: RefCell<Vec<SentAttempt>>,
+    query_count: Cell<usize>,
 }
 
 impl Context for MockContext {
@@ -45,7 +46,8 @@ impl Context for MockContext {
         let (caller, route, is_backup) = match *message {
             PeerMessage::HolderCall(caller, route, _) => (caller, route, false),
             PeerMessage::BackupCall(_, caller, route, _) => (caller, route, true),
-            PeerMessage::VoterQuery(..) | PeerMessage::WorkerCall(..) => return,
+            PeerMessage::VoterQuery(..) => return self.query_count.update(|count| count + 1),
+            PeerMessage::WorkerCall(..) => return,
             _ => panic!("only calls are expected"),
         };
         let time_ms = (self.now.get().monotonic - START.monotonic).as_millis();
@@ -78,6 +80,7 @@ impl Fixture {
             resolution: Cell::new(Resolution::Absent),
             queue_delay: Cell::default(),
             attempts: RefCell::default(),
+            query_count: Cell::default(),
         };
         let layout = WorkerLayout { worker_count: 1, zone_resolution: 5 };
         let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, layout, schedule, 0, 1);
@@ -409,4 +412,26 @@ fn not_holder_for_an_attempt_after_a_timeout_shows_that_the_owner_is_responsive(
     assert!(!fixture.calls.router.peers.is_responsive(now, owner));
     fixture.answer_attempts(&[1], Err(ErrorCode::NotHolder));
     assert!(fixture.calls.router.peers.is_responsive(now, owner), "the owner is still tried last");
+}
+
+#[test]
+fn misrouted_call_that_is_as_short_as_a_failover_ends_with_a_search() {
+    for is_misrouted in [false, true] {
+        let mut fixture = Fixture::new(Location::LAGOS);
+        let request = NewCall {
+            destination: Destination::Holder(fixture.target),
+            body: Bytes::new(),
+            traits: CallTraits { is_optional: true, ..CallTraits::default() },
+            priority: Priority::Interactive,
+            deadline: START.monotonic + zimra_protocol::timing::USUAL_FAILOVER_DURATION,
+            handler_time: Duration::ZERO,
+            was_interrupted: false,
+        };
+        fixture.calls.start_call(&fixture.context, request, ());
+        if is_misrouted {
+            fixture.answer_attempts(&[0], Err(ErrorCode::NotHolder));
+        }
+        fixture.run_to_end();
+        assert_eq!(fixture.context.query_count.get() > 0, is_misrouted);
+    }
 }
