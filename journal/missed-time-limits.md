@@ -24,6 +24,9 @@ Every change of the product changes which seeds fail. All but one of the 112 kee
 | Feed loads ignore the network's delay | 5 seeds had late writes | No |
 | A refused write is always retried once | 7 seeds still had errors 5 s after the overload | No |
 
+Since [later changes](work-that-a-shortage-creates.md), all 144 default seeds keep P1-P5, in two builds. Nothing removed the cause of the first row: no seed now loses both packets.
+Three seeds still fail another check: `cpu-throttle` 12 by refusals, and `successor-power-loss` 4 and 11 by latency.
+
 ## Real clusters
 
 Every run is listed here or in the linked entries. The machine had 32 cores, and always ran other builds or clusters. P1-P4 held in each run that was checked.

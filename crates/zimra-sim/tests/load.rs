@@ -138,7 +138,6 @@ fn every_overload_seed_passes() {
 
 #[test]
 #[ignore = "takes minutes; run `cargo test -p zimra-sim every_load_seed -- --ignored`"]
-#[should_panic(expected = "seeds break a promise")]
 fn every_load_seed_keeps_the_promises() {
     let is_promise = |violation: &str| violation.starts_with("the history has");
     let failures =
