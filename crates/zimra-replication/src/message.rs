@@ -364,3 +364,15 @@ pub(crate) fn decode_frame(mut frame: &[u8]) -> Result<(Incarnation, Vec<Message
     }
     Ok((incarnation, messages))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<(Incarnation, Message)>("frame")
+            .assert_file("golden/wire.txt");
+    }
+}

@@ -123,3 +123,15 @@ pub enum Refusal {
     #[error("`zimra retire` has banned it")]
     RetiredAcceptor,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handshake_matches_its_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<(Hello, HelloReply)>("handshake")
+            .assert_file("golden/handshake.txt");
+    }
+}

@@ -274,3 +274,23 @@ pub(crate) enum Reply {
     Cells(Vec<GroupId>),
     Handles(Vec<(String, zimra_protocol::AccountKey)>),
 }
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::admin::{AdminFrame, AdminReplyFrame};
+    use zimra_protocol::api::{ClientFrame, Post, ServerFrame};
+    use zimra_service::WorkerCall;
+
+    use super::*;
+
+    #[test]
+    fn wire_messages_match_their_golden_file() {
+        zimra_golden::Golden::default()
+            .add_type::<(ClientFrame, ServerFrame)>("terminal_frames")
+            .add_type::<(AdminFrame, AdminReplyFrame)>("admin_frames")
+            .add_type::<PeerMessage<'_>>("peer_message")
+            .add_type::<(HolderCall, WorkerCall)>("call_bodies")
+            .add_type::<Post>("encoded_post")
+            .assert_file("golden/wire.txt");
+    }
+}

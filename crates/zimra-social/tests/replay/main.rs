@@ -16,6 +16,7 @@ use record::{Log, apply_commands};
 const RECORD_V0_3: &[u8] = include_bytes!("0.3.0.bin.gz");
 const RECORD_V0_4: &[u8] = include_bytes!("0.4.0.bin.gz");
 const RECORD_V0_5: &[u8] = include_bytes!("0.5.0.bin.gz");
+const RECORD_V0_6: &[u8] = include_bytes!("0.6.0.bin.gz");
 
 fn load_logs(record: &[u8]) -> Vec<Log> {
     let mut encoding = Vec::new();
@@ -58,6 +59,11 @@ fn logs_of_0_4_0_replay_to_their_results() {
 #[test]
 fn logs_of_0_5_0_replay_to_their_results() {
     check_replay(RECORD_V0_5);
+}
+
+#[test]
+fn logs_of_0_6_0_replay_to_their_results() {
+    check_replay(RECORD_V0_6);
 }
 
 #[test]

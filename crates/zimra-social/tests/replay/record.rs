@@ -1,4 +1,4 @@
-//! Logs with the hashes of their results. This file also compiles in the releases that are recorded.
+//! Logs with the hashes of their results.
 
 use std::fs;
 
@@ -32,6 +32,10 @@ pub(crate) fn apply_commands(state: &mut CellState, commands: &[Bytes]) -> Hashe
         Outcome::Publishing(outcome) => Ok(codec::encode(&outcome)),
         Outcome::Streams(outcome) => Ok(codec::encode(&outcome)),
         Outcome::Outbox(outcome) => Ok(codec::encode(&outcome)),
+        Outcome::Media(outcome) => Ok(codec::encode(&outcome)),
+        Outcome::Push(outcome) => Ok(codec::encode(&outcome)),
+        Outcome::Engagement(outcome) => Ok(codec::encode(&outcome)),
+        Outcome::Moderation(outcome) => Ok(codec::encode(&outcome)),
         Outcome::Refused(error) => Err(error.code),
         _ => Ok(Bytes::new()),
     });
