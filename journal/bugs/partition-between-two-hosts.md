@@ -47,3 +47,8 @@ So `outcome_unknown` is the only sound answer, and the check was wrong. The clie
 
 `is_outcome_undecidable` requires all of: the code is `outcome_unknown`, the account has requested a recovery with that token, and the simulator has dropped a frame with the write's key during the request.
 `partition_between_two_of_three_hosts_breaks_no_promise` runs all ten seeds again.
+
+The audit of a rolling upgrade once got `outcome_unknown` for a post, 1.8 s after its host had stopped. Its workload also posts with revoked tokens, and the failed run did not keep the session, so this cause is inferred.
+In 152 restarts under the ordinary workload no request failed, nor in 400 simulated rolling restarts. With devices that post without pause, 22 posts with a revoked token got that answer in 48 restarts,
+and none with a valid token. Those came within 0.35 s, from the terminal; the wait of 1.8 s was not reproduced.
+The audit now repeats such a post, requires 401, and excuses the first answer only within 2 s of a stop.

@@ -13,7 +13,7 @@ from pathlib import Path
 from .__main__ import DEFAULT_BINARY, check_history, report_violations
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import HEALTH_TIMEOUT_S, Cluster, format_target
-from .history import RETRY_STATUSES, History
+from .history import RETRY_STATUSES, Call, History
 from .next_release import IGNORE_GATE_VARIABLE, build_next_release
 from .recorder import wait_until
 from .workload import Workload
@@ -21,6 +21,8 @@ from .workload import Workload
 HOSTS = [f"127.0.0.{index}" for index in range(1, 5)]
 STEP_DURATION_S = 4
 """How long users are served by each mix of releases."""
+OUTAGE_DURATION_S = 2
+"""How long after a host's stop an attempt can still be lost on one of its satellites."""
 UNDECODABLE_TEXT = "malformed frame"
 
 
@@ -28,6 +30,7 @@ class HostCluster(Cluster):
     """Each host has its own launcher and data directory. Commands use `binary`."""
 
     def start_satellites(self) -> None:
+        self.outage_starts: list[float] = []
         options = f"--profile={self.profile_path}", f"--base-port={self.base_port}"
         self.require_success(
             "init", f"--hosts={','.join(HOSTS)}", *options, f"--output={self.data_directory}"
@@ -51,6 +54,7 @@ class HostCluster(Cluster):
 
     def stop_host(self, host: str) -> None:
         self.require_success("drain", f"--host={host}")
+        self.outage_starts.append(time.monotonic())
         with self.processes.pop(host) as process:
             process.terminate()
 
@@ -108,6 +112,25 @@ class Upgrade:
         if result.returncode != 1 or expected not in result.stderr:
             self.violations.append(f"expected a refusal with {expected!r}: {result}")
 
+    def is_outcome_undecidable(self, history: History, call: Call) -> bool:
+        """Whether a stop may have lost an attempt of a write with a revoked token.
+
+        Its other attempts get 401, which says nothing of the lost one. The repeat must get 401.
+        """
+        revocations = history.list_successes("revoke_session")
+        return (
+            call.body.get("code") == "outcome_unknown"
+            and any(
+                it.arguments["session_id"] == call.session_id and it.end_s < call.start_s
+                for it in revocations
+            )
+            and any(
+                start <= call.end_s and call.start_s <= start + OUTAGE_DURATION_S
+                for start in self.cluster.outage_starts
+            )
+            and any(it.key == call.key and it.status == 401 for it in history.calls)
+        )
+
     def list_violations(self, history: History) -> list[str]:
         errors = [
             f"{call} failed without a fault"
@@ -116,6 +139,7 @@ class Upgrade:
             and not any(
                 call.start_s <= end and start <= call.end_s for start, end in self.fault_times
             )
+            and not self.is_outcome_undecidable(history, call)
         ]
         lines = [it for it in history.log.splitlines() if UNDECODABLE_TEXT in it]
         return [*self.violations, *lines, *errors]

@@ -299,7 +299,7 @@ class Actor:
         device.send_request("get_feed")
         self.execute_write("revoke_session", session_id=device.session_id)
         device.send_request("get_feed")
-        device.send_request("create_post", generate_key(), text=generate_text())
+        device.complete_request("create_post", generate_key(), text=generate_text())
         stream.thread.join(RETRY_TIMEOUT_S)
         if not stream.is_stopped:
             raise TimeoutError(f"the event stream of revoked session {device.session_id} is open")
