@@ -165,6 +165,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A recovered directory shard could not commit (operator-7)](recovered-directory-shard.md)
 - [A recovery activated a cell that the directory did not name](recovery-activated-an-unclaimed-cell.md)
 - [A spare kept deleted text after a forced recovery](recovery-forgot-a-spare.md)
+- [Notices went to a retired plane](notices-went-to-a-retired-plane.md)
 - [`zimra recover` continued from a retired replica (operator2-8)](recovery-from-a-retired-replica.md)
 - [A second forced recovery from an older replica reused ids, or lost to the first (K14, core5-4)](recovery-from-before-a-recovery.md)
 - [`removed_post_ids` omitted an author's posts after a forced recovery](removals-missed-after-a-recovery.md)
