@@ -91,3 +91,8 @@ The three examples of P5 that the report prints, and 4,712 of the 4,810 errors, 
 
 **Starting is slow although the hosts are idle.** At the whole peak, the last standby copies took 80 s longer than the cells, which exceeded the benchmark's 120 s. That start was a second one, from disks
 that were 150 s behind the schedule, because my first had ports within the machines' ephemeral range.
+
+## Questions after the changes
+
+3. How much more of the whole peak is served with [displaced owners](displaced-owners.md), a profile-guided build and [no false slow links](bugs/busy-link-passed-for-a-slow-one.md)?
+4. Does a quarter now keep P1-P5 through three host faults, and does a host serve as much there as at an eighth?
