@@ -1,7 +1,7 @@
 # The whole peak on many machines
 
-**It was not reached.** An eighth kept every promise on 32 hosts through three host faults, and a quarter failed twice. No run met the latency
-criteria, so a half and the whole were not tried. [Earlier versions' runs](many-machines.md) have the same kind of machines.
+**It was not reached.** An eighth kept every promise on 32 hosts through three host faults. A quarter was served with some late writes, and the whole with 3.5% of errors, unchecked.
+No run met the latency criteria. [Where the time goes](where-the-time-goes.md) analyses the [second series](#second-series); the other sections are about the first. [Earlier versions' runs](many-machines.md) have the same kind of machines.
 
 ## Questions
 
@@ -93,6 +93,27 @@ such hosts needs both about half of the cost and that spreading.**
 
 I also tried coordinate descent from the 30 best host strides, because 64 hosts get no lower a share for their busiest (mean 5.4%, maximum 7.6%) than 48 (5.3%, 6.9%).
 It gave 5.0% and 6.9% for 64, but 5.8% and 8.2% for 48, and no gain for 16 and 32. Not kept.
+
+## Second series
+
+These builds have standby copies, and e22d7177 is profile-guided and has [displaced owners](displaced-owners.md). The tunnel's round trip is at least 2 ms. No checked run lost a write or broke P1-P4.
+
+| Run | Build | Hosts; scale; seconds | Steal | Cores; operations per core-second | Local send p50; p99, ms | Errors, with the warm-up | Violations of P5 | Longest stall: power loss; partition; half of the CPU time, ms |
+|--:|---|---|--:|---|---|--:|--:|---|
+| 6 | 4c046491 | 128; 1; 90 | 89 | 272; 6,563 | 333; 6,250 | 115,832,894 | 173,591 | No fault |
+| 7 | 4c046491 | 32; 0.125; 225 | 26 | 52; 5,836 | 41; 276 | 5,967 | 1,531 | 1,054; 967; 401 |
+| 8 | e22d7177 | 64; 0.25; stopped | 70 | 75 | | over 1,500,000 | Not checked | No fault |
+| 9 | e22d7177 | 32; 0.125; 225 | 28 | 47; 6,497 | 41; 156 | 65 | **0** | 941; 1,056; 384 |
+| 10 | e22d7177 | 64; 0.25; 225 | 67 | 81; 7,582 | 43; 274 | 60,917 | 5,036 | 1,026; **2,312**; 1,067 |
+| 11 | e22d7177 | 128; 1; 90 | 111 | 214; about 11,000 | 81; 2,883 | 3.5%, without the warm-up | Not checked | No fault |
+
+- Run 6 first started with ports in the machines' ephemeral range, and never became healthy. Its second start took 138 s, so the generators gave up once and were restarted.
+- I stopped run 8 after 105 s, because two of its nine generator machines lost 3.8 and 4.9 cores to steal and had all but 1,000 of the errors. Run 10 repeats it on the same hosts, without those two and with seven more.
+- Runs 8 and 9 were simultaneous, as were the start of run 10 and the end of run 9. In run 11, a starved generator machine ended the run before its check.
+- The victims were the three busiest hosts seconds before the first fault. Power losses dropped no unsynced write.
+- In run 10 the successor held both leases 1.0 s into the stalled write, which then took 1.3 s more. That is not diagnosed. The post reached 5 million followers in 1,624-2,087 ms in runs 7, 9 and 10.
+- Runs 9 and 10 serve the same load for each host, 9,570 operations a second, so capacity grew with the hosts, but the time limits did not hold.
+- Ten minutes at the whole peak, and faults at that size, were not tried.
 
 ## The script
 

@@ -17,4 +17,7 @@ from one worker's traffic, and a light worker of a busy satellite is not late ei
 
 **Cost.** One atomic addition in each turn that sends. A successor whose own cells outweigh the arriving ones is no longer passed over for a full link; its followers' check of a holder still applies.
 
+**Result.** The next run at the whole peak had 272 reports, but also other changes and faster processors. At an eighth there were 48 instead of 40, mostly on hosts that lost half of their cores to steal.
+So the fix's own gain is not measured, and reports on busy satellites remain.
+
 **Test.** `satellite_that_sends_more_than_a_timely_burst_keeps_its_leases` fails without the fix.
