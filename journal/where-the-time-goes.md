@@ -60,7 +60,7 @@ Run 6 had older processors, so its difference from run 11 is not the changes' al
 | Under load: threads in a run queue, % of the cores; time that the disk is busy, % | | 19; 26 | 16; 21 | 10; 23 | 13; 27 | 10; 26 |
 | **Why the last were last** | | | | | | |
 | Preload | | More work, and a slower machine: 1.9 times the median's accounts, and 8% steal | Both: 1.5 times, and 20% steal | 41% steal | More work: 1.3 times | 45% steal |
-| Start | | Waiting for others: the standby copies of the largest cells | The same | The same | The same | 46% steal |
+| Start | | Waiting for others: the last standby copies | The same | The same | The same | 46% steal |
 | Session start, load | | Waiting for the overloaded satellites | The generator with 40% steal | No tail | No tail | No tail |
 | Slowest requests | | More work: see below | Both | Slower machines | Slower machines: see below | Slower machines |
 | Read-back | | Waiting for the hosts: the last generator was 77% idle | Waiting for the hosts: 83% idle | Waiting for the hosts | The generator with 19% steal | No tail |
@@ -119,5 +119,5 @@ The aim of twice the limit is far: an operation costs 17 times its floor, and a 
 |---|---|
 | A host has about 4.5 usable cores of 8, and the busiest needs more | In run 11 it gave its satellites 4.2, while their threads waited 5.4 core-seconds a second in run queues and 1.4 cores were idle. The median host used 1.5. |
 | One worker carries a whole zone, and follows its predecessor's | Five satellites made 40% of run 11's refusals. A saturated worker of run 6 had 5-25 turns a second, so each commit took several turns of 40-200 ms. `zone_resolution = 4` with more workers would divide the zones, and was not tried. |
-| The hypervisor takes up to 5.6 of a machine's 8 cores | Run 10's worst errors, from 29 s on, coincide with that on one host. Runs 7, 8 and 11 each lost a generator machine to it. The time limits of P5 cannot be shown on these machines beyond an eighth. |
+| The hypervisor takes up to 5.6 of a machine's 8 cores | Run 10's worst errors, from 29 s on, coincide with that on one host. Runs 7, 8 and 11 each had a starved generator machine. The time limits of P5 cannot be shown on these machines beyond an eighth. |
 | Cost | The profile is flat. Of run 6's 272 cores, `memmove` has 20, jemalloc about 20 and mapping huge pages 12; no function of Zimra has over 4. The logs write 2.1 GB a second. |

@@ -111,7 +111,7 @@ These builds have standby copies, and e22d7177 is profile-guided and has [displa
 - I stopped run 8 after 105 s, because two of its nine generator machines lost 3.8 and 4.9 cores to steal and had all but 1,000 of the errors. Run 10 repeats it on the same hosts, without those two and with seven more.
 - Runs 8 and 9 were simultaneous, as were the start of run 10 and the end of run 9. In run 11, a starved generator machine ended the run before its check.
 - The victims were the three busiest hosts seconds before the first fault. Power losses dropped no unsynced write.
-- In run 10 the successor held both leases 1.0 s into the stalled write, which then took 1.3 s more. That is not diagnosed. The post reached 5 million followers in 1,624-2,087 ms in runs 7, 9 and 10.
+- In run 10 the successor held both leases 1.0 s into the stalled write, which then took 1.3 s more. That is not diagnosed. Its errors also lasted 12 s into the last fault, while other hosts lost 4-5 cores to steal. The post reached 5 million followers in 1,624-2,087 ms in runs 7, 9 and 10.
 - Runs 9 and 10 serve the same load for each host, 9,570 operations a second, so capacity grew with the hosts, but the time limits did not hold.
 - Ten minutes at the whole peak, and faults at that size, were not tried.
 
