@@ -23,6 +23,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Roofline of the five main operations](roofline.md)
 - [Where a busy cluster's CPU time goes](busy-cluster-profile.md)
 - [Baseline](baseline.md)
+- [The figures of 0.6.0](figures-of-0.6.0.md)
 - [Past runs](past-runs.md)
 
 ## Orbits and placement

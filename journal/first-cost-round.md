@@ -6,7 +6,7 @@ The targets are twice the operations per core-second of 0.5.0, 9 KB of memory an
 Each change has its own entry. This one records what whole builds did on a quiet 32-core AMD EPYC machine.
 
 **Every figure is one run, and the rows are from four machines of that kind,** so differences of under 10% show nothing. *Fleet* is the command in
-[Benchmarks](../docs/benchmarks.md#cost-of-generators-and-memory-by-part). All runs kept P1-P5 unless the table says otherwise.
+[Past runs](past-runs.md#cost-of-generators-and-memory-by-part). All runs kept P1-P5 unless the table says otherwise.
 
 ## Results
 

@@ -530,3 +530,91 @@ In `gateway_peak.toml` at scale 0.07 on 13 hosts, the busiest host really loses 
 | Two runs | 1,201, 1,522 | 1,687, 1,539 | 0, 0 | **575, 42** | 916, 1,153 |
 
 Those violations are [partly diagnosed](bugs/write-waited-for-a-hedge.md). Three runs without the [last fix](host-failover.md) had none, but stalled for 8.2 s.
+
+## Failover, version 0.4.0
+
+Each row is one run, which kept P1-P5.
+
+| Scenario | Build | Stall, ms | p99: local send; feed load, ms | Verdict |
+|---|---|--:|--:|---|
+| `busy_failover` | 0.4.0 | 1,072 | 54; 19 | Passed |
+| `busy_failover_successor` | 0.4.0 | 1,450 | **160; 75** | **4 latency criteria failed** |
+| `busy_failover_ground_loss` | 0.4.0 | 1,189 | **198; 176** | **5 latency criteria failed** |
+
+With too little CPU time, `busy_failover`, `far_fanout` and `handoff_sweep` [broke P5](missed-time-limits.md#real-clusters).
+
+## Peers, version 0.4.0
+
+These figures are of version 0.4.0, on a shared machine with slower Xeon cores.
+
+```sh
+taskset -c 28-31 target/release/zimra-bench compare --duration 2 --runs 3 --system zimra,valkey,bare-socket
+```
+
+| CPU time of three runs, us | Zimra | Valkey 9.1.0 | Bare socket | [Roofline](roofline.md) |
+|---|--:|--:|--:|--:|
+| Send | 27-34 | 47-54 | | 19 |
+| Send, in batches of 16 | 16-20 | 22 | | 8 |
+| Feed page | 17-21 | 43-48 | 10-14 | 17 |
+| Feed page, in batches of 16 | 6.9-7.8 | 15-18 | 2.1-2.2 | 5.7 |
+
+Zimra does **1.6-1.8 times** Valkey's sends (target: 2), and **61-66%** of the bare socket's pages (target: 70%).
+
+## Cost of 0.5.0
+
+Version 0.5.0 served 19% fewer operations per core-second than 0.4.0 in three alternating runs of `peak.toml --duration 60`: 1,788-1,874 against 2,247-2,298.
+Its local send p99 during handoffs was 72-73 ms against 45. A quorum confirms each of its reads, it logs every preview, and a send to another cell takes two commits.
+
+## What a run needed before 0.6.0
+
+These figures are from runs of up to 200,000 accounts on a 32-core AMD EPYC virtual machine shared with builds.
+
+| Resource | Amount |
+|---|---|
+| Disk after the preload | About 9 KB for each account, in logs and archives |
+| Generators | 29-43 us for each operation through city gateways; see [below](#cost-of-generators-and-memory-by-part) |
+| History | About 135 bytes of disk for each operation |
+
+On 11 hosts of 8 cores, after ten minutes of `peak.toml` at scale 0.1, the satellites use 120 GB of memory and 80 GB
+of disk. With city gateways, its generators need 8 cores.
+
+## Cost of generators, and memory by part
+
+These are the ranges of three runs of a build shortly after 0.5.0, on a quiet 32-core AMD EPYC virtual machine, with 800,000 accounts and 49,000 operations a second:
+
+```sh
+zimra-bench run scenarios/peak.toml --scale 0.02 --duration 30 --set warmup_s=50 --set cluster.zone_resolution=3 \
+    --set load.sessions_per_terminal=4096 --set load.batch_interval_ms=6
+```
+
+Its four generators use 38-40 us of CPU time an operation. About 40% of that is the kernel's, because most gateways have too few
+sessions for their requests to share a packet. On the `dev` profile, one generator with 55 sessions a gateway uses 29-38 us.
+
+| | All 1,584 satellites | Above an empty cluster |
+|---|--:|--:|
+| CPU time, cores | 16.6-18.3 | 16.4-17.9 |
+| Private memory, GB | 26.8-27.2 | 23.2-23.5 |
+| Allocator | 10.8-11.7 | 9.1-9.9 |
+| Cell state | 9.9-10.0 | 9.9-10.0 |
+| Connections | 0.9-1.5 | 0.7-1.3 |
+| Archive | 1.2 | 1.2 |
+| Caches | 0.9 | 0.9 |
+| Workers | 0.5 | 0.5 |
+| Logs | 0.3 | 0.3 |
+| Share of these [parts](../docs/operations.md#memory-and-waiting) | 93.6% | 99.7% |
+
+The p99 of a worker thread's lateness is 3.8-4.1 ms, and 7.7-8.2 ms on the worst satellite. The round trip that confirms a read
+has a median of 9-10 ms and a p99 of 15-21 ms.
+
+## Preload times, shortly after 0.5.0
+
+These are the times from the start of `run` to its line `warming up`, on a quiet 32-core AMD EPYC virtual machine whose disk writes 1.5 GB/s.
+
+| Scenario | Accounts | Build | Until the warm-up | Runs |
+|---|--:|--:|--:|--:|
+| `peak.toml --scale 0.025` | 1,000,000 | 7.8-8.6 s | 17.4-18.1 s | 3 |
+| The same, as the first run of a new machine | 1,000,000 | 10.9 s | 25.6 s | 1 |
+| `hot_cell.toml` | 504,000 | 10.4-10.8 s | 18.4-19.1 s | 3 |
+| `peak.toml --scale 0.04` through gateways | 1,600,000 | 15.1-15.8 s | 26.6-27.9 s | 2 |
+
+At scale 1, one of 64 hosts took 920 core-seconds and 7.4 GB of memory on 32 threads.
