@@ -8,6 +8,25 @@ This entry has all runs on one machine of the last day. [The second round](secon
 A letter names a fresh virtual machine with 32 AMD EPYC cores. **Compare only rows of one machine.** Runs kept P1-P5 and had no error, unless a row says otherwise. Most omitted the empty cluster that follows the load.
 Machine B's builds had 16 code generation units. Latencies are p99 in ms, and "sends" are local.
 
+## `peak.toml`
+
+Machine E ran these in this order, with a warm-up and a measurement of 30 s each. The baseline is 960413a6, which does not report steal; the machine's cores waited 4-10 s for its host in those runs.
+
+| Commit | Steal | Operations per core-second | Sends: all; during handoffs | Feed loads | Context switches; syncs an operation | Failed criteria |
+|---|--:|--:|--:|--:|--:|--:|
+| 45cb8982 | 2.79 | 1,583 | 69; 76 | 28.7 | 5.50; 0.509 | 3 |
+| 0.5.0 | 0.21 | 1,794 | 71; 75 | 24.9 | 5.31; 0.449 | 2 |
+| Baseline | | 1,298 | 122; 130 | 105 | | 5 |
+| 45cb8982 | 0.03 | 1,764 | 51; 56 | 24.0 | 6.12; 0.523 | 0 |
+| 0.5.0 | 0.06 | 1,952 | 67; 73 | 24.0 | 5.32; 0.448 | 2 |
+| Baseline | | 1,292 | 135; 136 | 119 | | 5 |
+| 45cb8982 | 0.02 | 1,743 | 50; 58 | 23.4 | 6.22; 0.527 | 0 |
+| 0.5.0 | 0.02 | 1,928 | 68; 73 | 24.4 | 5.36; 0.448 | 2 |
+| Baseline | | 1,312 | 92; 100 | 71 | | 4 |
+| 45cb8982, `rich_peak.toml` | 0.01 | 1,649 | 55; 63 | 24.3 | 6.79; 0.599 | 0 |
+
+A handoff moved 1,389-1,397 bytes an account, against 1,388-1,390 in 0.5.0 and 863 in the baseline. No run isolates the CPU time that the new features add to `peak.toml`.
+
 ## Fleet
 
 This is `peak.toml` at scale 0.02 through city gateways, in the order of the runs.
@@ -27,7 +46,7 @@ This is `peak.toml` at scale 0.02 through city gateways, in the order of the run
 
 [The third changes for cost](third-cost-round.md) lie between 67d812ef and 6995d118. Their only pair on one machine has steal on one side, so it does not measure their gain.
 
-The code is not in huge pages on these machines: `FilePmdMapped` was 0 in all ten runs. On machine D, with Linux 6.18 and ext4, `MADV_COLLAPSE` failed with `EINVAL`.
+The code is not in huge pages on these machines: `FilePmdMapped` was 0 in all ten runs. On machines D and E, with Linux 6.18 and ext4, `MADV_COLLAPSE` failed with `EINVAL`.
 So these figures lack [that gain](code-in-huge-pages.md).
 
 ## `starved_machine`
@@ -75,4 +94,4 @@ On machine A, a batched send of bf3a1eb4 took 41 us of CPU time. [Version 0.4.0]
 
 ## What failed
 
-A release build takes five minutes on 32 cores, and five at once took eight. Each machine needed its own, so fewer scenarios ran than planned, and none ran three times.
+A release build takes five minutes on 32 cores, and five at once took eight. Each machine needed its own, so fewer scenarios ran than planned, and only `peak.toml` ran three times.
