@@ -167,6 +167,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [The independent audit](audit.md)
 - [Closing review](review.md)
 - [The checks of release 0.5.0](release-checks.md)
+- [The checks of release 0.6.0](checks-of-0.6.0.md)
 - [The independent check of release 0.6.0](independent-check.md)
 - [Fault runs on real processes](fault-runs.md)
 - [Seeds 0-9,999 after healing, retirement and the CPU faults](seeds-after-healing.md)
