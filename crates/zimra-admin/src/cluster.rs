@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tempfile::NamedTempFile;
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Schedule;
-use zimra_protocol::{SatelliteId, Timestamp};
+use zimra_protocol::{RELEASE, SatelliteId, Timestamp};
 use zimra_storage::{create_directory, create_directory_with_mode};
 use zimra_transport::{Connector, Credential, Role, generate_credentials};
 
@@ -37,6 +37,7 @@ impl Cluster {
     /// An epoch of zero becomes the current time.
     pub fn create(root: &Path, mut config: ClusterConfig) -> Result<Self> {
         config.cluster_id = format!("{:016x}", rand::random::<u64>());
+        config.initial_release = Some(RELEASE);
         if config.epoch_unix_ms == 0 {
             config.epoch_unix_ms = Timestamp::from(SystemTime::now()).0 / 1000;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
-use zimra_protocol::{SatelliteId, Slot, Timestamp, WorkerLayout};
+use zimra_protocol::{SatelliteId, Slot, SlotTable, Timestamp, WorkerLayout};
 
 use crate::{
     ConfigError, EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig, PushConfig,
@@ -19,6 +19,10 @@ pub struct ClusterConfig {
     /// A random name given to the cluster when it is created. It is empty in a profile.
     #[serde(default)]
     pub cluster_id: String,
+    /// The release that created the cluster, whose formats it uses without `zimra upgrade finalize`.
+    /// It is absent in a profile, and in a cluster of a release before 7, which refuses the key.
+    #[serde(default)]
+    pub initial_release: Option<u32>,
     /// Rises with each restore from a backup, which invalidates all earlier cursors and ids.
     #[serde(default)]
     pub restore_generation: u64,
@@ -148,12 +152,13 @@ impl ClusterConfig {
         self.host_generations.get(host).copied().unwrap_or(0)
     }
 
-    /// Returns the entries of the slot table that this file implies.
-    pub fn list_slots(&self, schedule: &Schedule) -> impl Iterator<Item = (SatelliteId, Slot)> {
-        self.constellation.list_satellites().map(|satellite| {
+    /// Returns the slot table that this file implies.
+    pub fn build_slot_table(&self, schedule: &Schedule) -> SlotTable {
+        let entries = self.constellation.list_satellites().map(|satellite| {
             let host_generation = self.get_host_generation(schedule.get_host(satellite));
             (satellite, Slot { host_generation, ..Slot::default() })
-        })
+        });
+        (entries.collect(), self.initial_release.unwrap_or(0)).into()
     }
 
     /// Returns the host and port of `satellite`, a pair that implements `ToSocketAddrs`.

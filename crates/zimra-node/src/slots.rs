@@ -29,12 +29,13 @@ impl StoredSlots {
         id: SatelliteId,
     ) -> Result<Self> {
         let mut table = load_slots(&data_directory.get_slots_directory())?;
+        table.merge_table(&cluster.build_slot_table(schedule));
         table.check_release().map_err(Error::msg)?;
         directory.raise_format(table.get_release())?;
         let host_generation = cluster.get_host_generation(schedule.get_host(id));
         let generation = directory.read_generation()?;
         let mut identity = Slot { generation, is_retired: false, host_generation };
-        table.merge_entries(cluster.list_slots(schedule).chain([(id, identity)]));
+        table.merge_entries([(id, identity)]);
         if table.is_retired(id) {
             return Err(describe_retirement(id));
         }

@@ -5,11 +5,7 @@
 //! it. That number only rises, and a satellite of an older release ends when it learns of it.
 
 /// The number of this release. It rises with any change of a wire message or of a stored type.
-pub const RELEASE: u32 = 6;
-
-/// Earlier releases know no gate, so no satellite of theirs can run beside a later one.
-const FIRST_GATED_RELEASE: u32 = 6;
+pub const RELEASE: u32 = 7;
 
 /// The oldest release with which this one runs together. Data of an older one is raised to it at the start.
-pub const OLDEST_PEER_RELEASE: u32 =
-    if RELEASE > FIRST_GATED_RELEASE { RELEASE - 1 } else { FIRST_GATED_RELEASE };
+pub const OLDEST_PEER_RELEASE: u32 = RELEASE - 1;

@@ -108,7 +108,7 @@ impl SlotTable {
         self.has_retired_slot && self.get_slot(satellite).is_retired
     }
 
-    /// Returns a hash of all entries. It is 0 for the table of a new cluster.
+    /// Returns a hash of all entries. It is 0 for the default table.
     pub fn get_digest(&self) -> u64 {
         self.digest
     }

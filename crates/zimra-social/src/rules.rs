@@ -20,17 +20,19 @@ pub enum Rules {
     V0_5,
     /// After a [`SetRules`] with this variant.
     V0_6,
+    /// After a [`SetRules`] with this variant.
+    V0_7,
 }
 
 impl Rules {
     /// The newest rules.
-    pub const CURRENT: Self = Self::V0_6;
+    pub const CURRENT: Self = Self::V0_7;
 
     /// Returns the rules that a holder sets once the cluster may use the formats of `release`.
     pub fn from_release(release: u32) -> Self {
         match release {
-            ..6 => Self::V0_5,
-            6.. => Self::V0_6,
+            ..7 => Self::V0_6,
+            7.. => Self::V0_7,
         }
     }
 }
@@ -63,7 +65,8 @@ pub(crate) fn set_rules(state: &mut CellState, SetRules(target): SetRules, effec
             Rules::V0_3 => unreachable!("a running clock implies the rules of 0.4.0"),
             Rules::V0_4 => (Rules::V0_5, migrate_to_v0_5),
             Rules::V0_5 => (Rules::V0_6, migrate_to_v0_6),
-            Rules::V0_6 => unreachable!("no rules follow the current ones"),
+            Rules::V0_6 => (Rules::V0_7, migrate_to_v0_7),
+            Rules::V0_7 => unreachable!("no rules follow the current ones"),
         };
         state.clock.rules = Some(rules);
         migrate(state, effects);
@@ -82,3 +85,5 @@ fn migrate_to_v0_6(state: &mut CellState, effects: &mut Effects) {
     crate::messaging::migrate_suspensions(state, effects);
     crate::messaging::migrate_blocks(state, effects);
 }
+
+fn migrate_to_v0_7(_state: &mut CellState, _effects: &mut Effects) {}

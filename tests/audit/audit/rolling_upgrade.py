@@ -14,8 +14,8 @@ from .__main__ import DEFAULT_BINARY, check_history, report_violations
 from .checks.feeds import FEED_LAG_LIMIT_S
 from .cluster import HEALTH_TIMEOUT_S, Cluster, format_target
 from .history import RETRY_STATUSES, Call, History
-from .next_release import IGNORE_GATE_VARIABLE, build_next_release
 from .recorder import wait_until
+from .releases import build_previous_release, build_ungated_release
 from .workload import Workload
 
 HOSTS = [f"127.0.0.{index}" for index in range(1, 5)]
@@ -166,7 +166,6 @@ def check_upgrade(cluster: HostCluster, next_binary: Path) -> int:
 
 def check_ignored_gate(cluster: HostCluster, next_binary: Path) -> None:
     """Fails unless a release that logs its new command too early causes a violation."""
-    cluster.environment[IGNORE_GATE_VARIABLE] = "1"
     cluster.start_satellites()
     cluster.start_terminals()
     Workload(History(), cluster.terminal_ports)
@@ -179,23 +178,20 @@ def check_ignored_gate(cluster: HostCluster, next_binary: Path) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/audit/rolling-upgrade", description=__doc__)
-    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="the earlier release")
-    parser.add_argument("--next-binary", type=Path, help="the later one (built from this source)")
+    parser.add_argument("--binary", type=Path, help="the earlier release (built from its commit)")
+    parser.add_argument("--next-binary", type=Path, help="the later one (that of `cargo build`)")
     parser.add_argument("--base-port", type=int, default=15200, help="first of 104 ports (15200)")
     arguments = parser.parse_args()
-    next_binary = arguments.next_binary or build_next_release()
+    binary = arguments.binary or build_previous_release()
     gc.disable()
     directory = Path(tempfile.mkdtemp(prefix="zimra-upgrade-"))
     print(f"output in {directory}, which is kept after a failure", flush=True)
-    with closing(
-        HostCluster(arguments.binary, directory / "gated", arguments.base_port)
-    ) as cluster:
-        if exit_code := check_upgrade(cluster, next_binary):
+    with closing(HostCluster(binary, directory / "gated", arguments.base_port)) as cluster:
+        if exit_code := check_upgrade(cluster, arguments.next_binary or DEFAULT_BINARY):
             return exit_code
     if not arguments.next_binary:
-        cluster = HostCluster(arguments.binary, directory / "ungated", arguments.base_port)
-        with closing(cluster):
-            check_ignored_gate(cluster, next_binary)
+        with closing(HostCluster(binary, directory / "ungated", arguments.base_port)) as cluster:
+            check_ignored_gate(cluster, build_ungated_release())
     shutil.rmtree(directory)
     return 0
 

@@ -131,7 +131,9 @@ impl World {
             queue_delay: Cell::default(),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),
-            slots: RefCell::default(),
+            slots: RefCell::new(Arc::new(zimra_protocol::SlotTable::from_release(
+                zimra_protocol::RELEASE,
+            ))),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
             config: Arc::new(config),

@@ -133,7 +133,7 @@ impl Cluster {
             push_sender: Arc::default(),
             network,
             satellites: BTreeMap::new(),
-            slots: Arc::default(),
+            slots: Arc::new(SlotTable::from_release(zimra_protocol::RELEASE)),
             observations: Vec::new(),
             event_count: 0,
             traffic_hash: Xxh3Default::new(),

@@ -52,13 +52,13 @@ impl Cluster {
 
     /// Makes `id` forget the other slots, as a host that lost its directory does.
     pub(crate) fn forget_slots(&mut self, id: SatelliteId) {
-        let own_entry = vec![(id, self.slots.get_slot(id))];
-        self.get_satellite(id).slots = SlotCopy::new(Arc::new(own_entry.into()));
+        let table = (vec![(id, self.slots.get_slot(id))], self.slots.get_release()).into();
+        self.get_satellite(id).slots = SlotCopy::new(Arc::new(table));
     }
 
     /// Exchanges what the two ends of a frame would have, and returns whether they accept each other.
     pub(super) fn exchange_slots(&mut self, from: SatelliteId, to: SatelliteId) -> bool {
-        if self.slots.get_digest() == 0 {
+        if self.slots.list_entries().next().is_none() {
             return true;
         }
         let [sent, own] = [from, to].map(|id| self.get_satellite(id).slots.table.clone());

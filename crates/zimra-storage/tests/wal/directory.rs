@@ -46,7 +46,11 @@ fn older_format_is_raised_and_newer_format_is_refused() {
         open_with_format(version).unwrap();
         assert!(fs::read_to_string(&path).unwrap().starts_with("format 6\n"));
     }
-    assert!(matches!(open_with_format(7), Err(StorageError::OtherFormat { version: 7, .. })));
+    for version in 6..=7 {
+        open_with_format(version).unwrap();
+        assert!(fs::read_to_string(&path).unwrap().starts_with(&format!("format {version}\n")));
+    }
+    assert!(matches!(open_with_format(8), Err(StorageError::OtherFormat { version: 8, .. })));
 }
 
 #[test]

@@ -86,7 +86,7 @@ impl TestCluster {
     ) -> TestSatellite {
         let credential = self.load_credential(role);
         let mut table = self.slots.clone();
-        table.merge_entries(self.config.list_slots(&self.schedule));
+        table.merge_table(&self.config.build_slot_table(&self.schedule));
         let slots = Slots::new(id, table.get_slot(id), table, drop);
         let network = Arc::new(Network::new(
             &credential,

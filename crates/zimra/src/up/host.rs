@@ -108,6 +108,7 @@ impl HostArguments {
             let cluster_id = cluster.config.cluster_id.clone();
             let profile = ClusterConfig {
                 cluster_id,
+                initial_release: cluster.config.initial_release,
                 restore_generation: cluster.config.restore_generation,
                 host_generations: cluster.config.host_generations.clone(),
                 host_strides: profile.host_strides.or(cluster.config.host_strides),
