@@ -60,6 +60,32 @@ test("files", async (suite) => {
     },
   );
 
+  await suite.test("no photo is sent with its metadata, whatever its name", async (context) => {
+    const [sender, , amara, id] = await openChat(context);
+    const location = "GPS 6.52 3.38";
+    const heif = Buffer.from(`\0\0\0\x18ftypheic\0\0\0\0mif1heic${location}`);
+    for (const [name, mimeType, buffer] of [
+      ["photo.heic", "image/heic", heif],
+      ["photo", "application/octet-stream", heif],
+      ["photo.dng", "application/octet-stream", Buffer.from(`II*\0${location}`)],
+    ]) {
+      await sender.reload();
+      await chooseFile(sender, { name, mimeType, buffer });
+      await sender.getByText("cannot remove its location").waitFor({ timeout: 10_000 });
+      assert.equal(await sender.getByRole("button", { name: /^Remove / }).count(), 0);
+    }
+    const buffer = Buffer.concat([await readFile(PHOTO_PATH), Buffer.from(location)]);
+    await chooseFile(sender, { name: "photo", mimeType: "application/octet-stream", buffer });
+    await sender.getByRole("button", { name: "Remove photo" }).waitFor();
+    await clickButton(sender, "Send");
+    const listMessages = async () =>
+      (await amara.callApi("GET", `/conversations/${id}/messages`)).items;
+    await waitUntil("the photo is sent", async () => (await listMessages()).length);
+    const [{ media_id }] = (await listMessages())[0].attachments;
+    const response = await amara.sendRequest("GET", `/media/${media_id}`);
+    assert.ok(!(await response.text()).includes(location));
+  });
+
   await suite.test(
     "an upload resumes after a reload and a crash, and delays no text",
     async (context) => {

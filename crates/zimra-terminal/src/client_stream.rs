@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
+use tokio::sync::watch;
 
 use crate::parse_errors::add_problem_document;
 
@@ -22,6 +23,10 @@ pub(crate) struct StreamState {
     pub(crate) has_output: AtomicBool,
     /// Whether the response is an event stream, which ends when the client's input does.
     pub(crate) is_event_stream: AtomicBool,
+    /// The requests whose response hyper has not taken completely.
+    pub(crate) request_count: watch::Sender<usize>,
+    /// Set by a request, until hyper has written all of its response. Other output is hyper's own.
+    pub(crate) has_unsent_response: AtomicBool,
     /// What remains of [`READ_BUDGET_BYTES`] in the current poll.
     pub(crate) read_budget_bytes: AtomicUsize,
 }
@@ -82,7 +87,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
     ) -> Poll<io::Result<usize>> {
         self.state.has_output.store(true, Ordering::Relaxed);
         self.is_http2 = self.is_http2.or_else(|| Some(*buffers.first()?.first()? == 0));
-        if let Some(output) = buffers.first()
+        if self.is_http2 == Some(false)
+            && !self.state.has_unsent_response.load(Ordering::Relaxed)
+            && let Some(output) = buffers.first()
             && let Some(response) = add_problem_document(output)
         {
             self.unsent_problem = response;
@@ -97,7 +104,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
 
     /// hyper reads nothing during a response, but flushes whenever its task wakes.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, unsent_problem, .. } = &mut *self;
+        let Self { stream, unsent_problem, state, .. } = &mut *self;
+        // hyper flushes only after it has written all of its buffer.
+        if *state.request_count.borrow() == 0 {
+            state.has_unsent_response.store(false, Ordering::Relaxed);
+        }
         while !unsent_problem.is_empty() {
             match ready!(Pin::new(&mut *stream).poll_write(context, unsent_problem))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),

@@ -166,15 +166,17 @@ impl Connections {
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         address: SocketAddr,
     ) -> io::Result<()> {
-        let (request_count, mut count_receiver) = watch::channel(0);
         let state = Arc::new(StreamState::default());
+        let (request_count, mut count_receiver) =
+            (&state.request_count, state.request_count.subscribe());
         let service = service_fn(|request: Request<Incoming>| {
             state.is_event_stream.store(false, Ordering::Relaxed);
+            state.has_unsent_response.store(true, Ordering::Relaxed);
             let mut request = request.map(Body::new);
             request.extensions_mut().insert(ConnectInfo(address));
             let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
             let is_body_read = has_http1_body.then(|| track_completion(request.body_mut()));
-            let (active_request, state) = (ActiveRequest::new(&request_count), state.clone());
+            let (active_request, state) = (ActiveRequest::new(request_count), state.clone());
             // The body owns the guard. Unlike `map_frame`, `map_err` keeps the body's length.
             let keep_guard = move |error| (&active_request, error).1;
             self.router.call(request).map_ok(move |mut response| {
@@ -434,6 +436,28 @@ mod tests {
                 assert_eq!(problem["status"], status);
                 assert!(head.contains(&format!("content-length: {}\r\n", body.len())), "{head}");
             }
+        }
+    }
+
+    /// Each write of the body starts at an error's status line, and ends like that error's head.
+    #[tokio::test(start_paused = true)]
+    async fn body_that_resembles_an_error_of_hyper_is_sent_unchanged() {
+        const HEAD: &str = "HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n";
+        let router = Router::new().route("/", get(HEAD.repeat(8)));
+        let connections = Connections::new(router, None, 1, IDLE_TIMEOUT);
+        for capacity_bytes in 1..=HEAD.len() {
+            let (client, server) = tokio::io::duplex(capacity_bytes);
+            let (mut reader, mut writer) = tokio::io::split(client);
+            let (_, _, response) = tokio::join!(
+                connections.serve_stream(server, SocketAddr::from(([127, 0, 0, 1], 1))),
+                async {
+                    writer.write_all(&HTTP1_REQUEST.repeat(2)).await.unwrap();
+                    writer.shutdown().await.unwrap();
+                },
+                read_response(&mut reader),
+            );
+            assert_eq!(response.matches(&HEAD.repeat(8)).count(), 2, "{response}");
+            assert!(!response.contains("invalid_request"), "{response}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Problem documents for the requests that hyper would refuse itself.
 //!
-//! hyper answers those with a head alone, and offers no hook. Every error of the router has a
-//! body, and no body contains a raw CRLF, so such a head identifies itself in HTTP/1 output.
+//! hyper answers those with a head alone, and offers no hook. In HTTP/1 that is the only output while
+//! no response of the router is unsent, so only such output is read here, and never a user's bytes.
 //! HTTP/2 output has compression and flow control state, so there hyper gets a higher limit instead.
 
 use axum::extract::Request;
@@ -35,7 +35,7 @@ pub(crate) async fn check_header_size(request: Request) -> Result<Request, impl 
     Ok(request)
 }
 
-/// Returns the response that replaces `output`, if that is hyper's own error.
+/// Returns the response that replaces `output`, which must be hyper's own, if that is an error.
 pub(crate) fn add_problem_document(output: &[u8]) -> Option<Vec<u8>> {
     if !output.starts_with(b"HTTP/1.1 4") || !output.ends_with(b"\r\n\r\n") {
         return None;

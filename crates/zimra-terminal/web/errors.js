@@ -12,6 +12,8 @@ const TEXTS_BY_CODE = {
 	cursor_expired: "This list has changed. Open it again.",
 	limit_exceeded: "You have reached the limit of members, follows or blocks.",
 	outside_coverage: "Zimra does not cover your location.",
+	undecodable_photo:
+		"This browser cannot open that photo, and so cannot remove its location. Save it as JPEG.",
 	rate_limited: "Too many attempts. Wait a moment, and try again.",
 	outcome_unknown: "That may not have been saved. Try again.",
 };

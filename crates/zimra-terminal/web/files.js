@@ -11,6 +11,17 @@ const MAX_PART_BLOCKS = 256;
 /** Two parts are in flight, and each should take this long. A message waits for no more. */
 const PART_DURATION_MS = 900;
 const MAX_LOADED_FILES = 100;
+/* eslint-disable no-control-regex */
+/** JPEG, JPEG XL, PNG, WebP, TIFF with the raw formats of cameras, and HEIF with AVIF. */
+const PHOTO_SIGNATURES = [
+	/^\xff\xd8\xff/,
+	/^\0\0\0\x0cJXL /,
+	/^\x89PNG/,
+	/^RIFF.{4}WEBP/s,
+	/^(II[*+U]\0|MM\0[*+]|IIR[OS]|FUJIFILMCCD)/,
+	/^.{4}ftyp(he[iv][cxms]|m[is]f1|avi[fs]|crx )/s,
+];
+/* eslint-enable no-control-regex */
 
 /** @type {Emitter<{key: string, percent: number}>} */
 export const uploadProgressed = new Emitter();
@@ -22,15 +33,25 @@ let lastDownload = Promise.resolve();
 let capabilities;
 
 /**
+ * A file's type comes from its name, and some systems have none for HEIC, so its content decides too.
+ * @param {Blob} source
+ */
+async function isPhoto(source) {
+	const start = String.fromCharCode(...new Uint8Array(await source.slice(0, 16).arrayBuffer()));
+	return /^image\/(?!svg)/.test(source.type) || PHOTO_SIGNATURES.some(it => it.test(start));
+}
+
+/**
  * Returns `source` as it is sent. A photo is scaled down, which also removes its location.
  * @type {PrepareFile}
  */
 export async function prepareFile(source, maxEdgePx = 1280) {
 	/** @type {PreparedFile} */
 	const file = {blob: source, key: generateKey(), details: {}};
-	const isImage = source.type.startsWith("image/");
-	const image = isImage && (await createImageBitmap(source).catch(() => undefined));
-	if (image) {
+	if (await isPhoto(source)) {
+		const image = await createImageBitmap(source).catch(() => {
+			throw new ApiError({status: 400, code: "undecodable_photo"});
+		});
 		const scale = Math.min(1, maxEdgePx / Math.max(image.width, image.height));
 		const [width, height] = [image.width, image.height].map(size => Math.ceil(size * scale));
 		const canvas = new OffscreenCanvas(width, height);

@@ -1,11 +1,8 @@
-//! Uploads, downloads and avatars.
-
-use std::ops::Range;
+//! Uploads, deletions of files, and avatars.
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, Request};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::StatusCode;
 use axum::{Extension, Json};
 
 use serde::Deserialize;
@@ -24,16 +21,13 @@ use crate::model::{self, Media, Purpose, Upload};
 use crate::openapi::RequiredKey;
 use crate::problem::{Problem, Result, create_field_problem};
 
-/// If a browser opens a file as a document, that has no script, and an origin of its own.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; sandbox";
-
 pub(super) fn build_router(client: Client) -> OpenApiRouter<Client> {
     OpenApiRouter::new()
         .routes(routes!(upload_media))
         .routes(routes!(write_part))
         .layer(DefaultBodyLimit::max(MAX_MEDIA_BYTES as usize))
         .layer(Extension(MemoryAllowances::new(client, "bytes of uploads in progress")))
-        .routes(routes!(download_media, delete_media))
+        .routes(routes!(super::downloads::download_media, delete_media))
         .routes(routes!(create_upload))
         .routes(routes!(get_upload))
         .routes(routes!(complete_upload))
@@ -43,7 +37,7 @@ pub(super) fn build_router(client: Client) -> OpenApiRouter<Client> {
 /// Bytes of a file.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
-struct FileContent(Bytes);
+pub(super) struct FileContent(Bytes);
 
 impl<S: Send + Sync> FromRequest<S> for FileContent {
     type Rejection = Problem;
@@ -181,85 +175,6 @@ async fn complete_upload(
     )
 }
 
-/// One range of a `Range` header.
-#[derive(Debug, PartialEq, Eq)]
-enum RangeRequest {
-    Offsets(Range<u32>),
-    /// This many bytes at the end.
-    Suffix(u32),
-}
-
-/// Returns `None` for anything but one valid range of bytes, which RFC 9110 lets a server ignore.
-fn parse_range(text: &str) -> Option<RangeRequest> {
-    let (first, last) = text.trim().strip_prefix("bytes=")?.trim().split_once('-')?;
-    let parse_offset = |text: &str| Some(text.parse::<u64>().ok()?.try_into().unwrap_or(u32::MAX));
-    if first.is_empty() {
-        return parse_offset(last).map(RangeRequest::Suffix);
-    }
-    let (first, last) =
-        (parse_offset(first)?, if last.is_empty() { u32::MAX } else { parse_offset(last)? });
-    (first <= last).then(|| RangeRequest::Offsets(first..last.saturating_add(1)))
-}
-
-/// Returns a file, or the one range of it that a `Range` header names.
-#[utoipa::path(
-    get, path = "/v1/media/{id}", tag = "media",
-    params(("Range" = Option<String>, Header, nullable = false, example = "bytes=0-1023")),
-    responses(
-        (status = OK, description = "The file, with the `Content-Type` of its upload.",
-            content((FileContent = "application/octet-stream"), (FileContent = "*/*"))),
-        (status = PARTIAL_CONTENT, description = "The range.",
-            content((FileContent = "application/octet-stream"), (FileContent = "*/*"))),
-        (status = NOT_MODIFIED, description = "The file of `If-None-Match` still exists."),
-    )
-)]
-async fn download_media(
-    caller: Caller,
-    Path(media_id): Path<MediaId>,
-    request_headers: HeaderMap,
-) -> Result<Response> {
-    let (session, entity_tag) = (caller.into_session().0, format!("\"{media_id}\""));
-    let get_media = async || session.download_media(media_id, 0..0).await.map(|(media, _)| media);
-    let cache_headers =
-        [(header::ETAG, &*entity_tag), (header::CACHE_CONTROL, "private, no-cache")];
-    if request_headers.get(header::IF_NONE_MATCH).is_some_and(|tag| *tag == entity_tag) {
-        get_media().await?;
-        return Ok((StatusCode::NOT_MODIFIED, cache_headers).into_response());
-    }
-    let range = match get_header(&request_headers, "Range")?.and_then(parse_range) {
-        Some(RangeRequest::Offsets(range)) => Some(range),
-        Some(RangeRequest::Suffix(length)) => {
-            Some(get_media().await?.byte_count.saturating_sub(length)..u32::MAX)
-        }
-        None => None,
-    };
-    let (media, content) =
-        session.download_media(media_id, range.clone().unwrap_or(0..u32::MAX)).await?;
-    let (content_type, byte_count) = (media.media_type.as_str(), media.byte_count);
-    let is_document = content_type.starts_with("application/");
-    let headers = [
-        (header::CONTENT_TYPE, content_type),
-        (header::CONTENT_DISPOSITION, if is_document { "attachment" } else { "inline" }),
-        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-        (header::ACCEPT_RANGES, "bytes"),
-    ];
-    let Some(Range { start, .. }) = range else {
-        return Ok((cache_headers, headers, content).into_response());
-    };
-    let (offsets, mut response) = if content.is_empty() {
-        let detail = format!("Range starts at {start}, but the file has {byte_count} bytes");
-        let (status, code) =
-            (StatusCode::RANGE_NOT_SATISFIABLE, ErrorCode::InvalidRequest.as_str());
-        ("*".to_owned(), Problem::new(status, code, detail.into()).into_response())
-    } else {
-        let offsets = format!("{start}-{}", start as usize + content.len() - 1);
-        (offsets, (StatusCode::PARTIAL_CONTENT, cache_headers, headers, content).into_response())
-    };
-    let value = HeaderValue::try_from(format!("bytes {offsets}/{byte_count}"));
-    response.headers_mut().insert(header::CONTENT_RANGE, value.expect("the value is ASCII"));
-    Ok(response)
-}
-
 /// Deletes one of the caller's files. Deleting a message or post deletes its files too.
 #[utoipa::path(
     delete, path = "/v1/media/{id}", tag = "media",
@@ -296,20 +211,4 @@ async fn set_avatar(caller: Caller, Body(body): Body<AvatarBody>) -> Result<Stat
 )]
 async fn remove_avatar(caller: Caller, _: EmptyBody) -> Result<StatusCode> {
     execute_command(caller, MediaRequest::SetAvatar { media_id: None }).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_one_valid_range_of_bytes_is_parsed() {
-        assert_eq!(parse_range("bytes=0-0"), Some(RangeRequest::Offsets(0..1)));
-        assert_eq!(parse_range("bytes=5-"), Some(RangeRequest::Offsets(5..u32::MAX)));
-        assert_eq!(parse_range("bytes=5-99999999999"), Some(RangeRequest::Offsets(5..u32::MAX)));
-        assert_eq!(parse_range("bytes=-5"), Some(RangeRequest::Suffix(5)));
-        for text in ["bytes=5-4", "bytes=0-1,3-4", "bytes=-", "items=0-1", "bytes=a-"] {
-            assert_eq!(parse_range(text), None, "{text}");
-        }
-    }
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod annotations;
 mod capabilities;
 mod conversations;
+mod downloads;
 mod engagement;
 mod events;
 mod expansion;

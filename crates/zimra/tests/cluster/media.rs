@@ -122,7 +122,26 @@ fn files_are_uploaded_read_in_ranges_repaired_and_erased() {
     }
     assert_eq!(download_file(&[("Range", "bytes=1048576-")]).0, (416, "bytes */1048576".into()));
     let entity_tag = get_header(&response, "ETag");
-    assert_eq!(download_file(&[("If-None-Match", &entity_tag)]).0.0, 304);
+    let (weak_tag, tag_list) = (format!("W/{entity_tag}"), format!("\"other\", {entity_tag}"));
+    for (name, value, expected) in [
+        ("If-None-Match", &*entity_tag, 304),
+        ("If-None-Match", &weak_tag, 304),
+        ("If-None-Match", &tag_list, 304),
+        ("If-None-Match", "*", 304),
+        ("If-None-Match", "\"other\"", 206),
+        ("If-Match", &tag_list, 206),
+        ("If-Match", "*", 206),
+        ("If-Match", &weak_tag, 412),
+        ("If-Range", &entity_tag, 206),
+        ("If-Range", &weak_tag, 200),
+        ("If-Range", "Sun, 06 Nov 1994 08:49:37 GMT", 200),
+        ("If-Range", "other", 200),
+    ] {
+        let ((status, _), ..) = download_file(&[(name, value), ("Range", "bytes=0-9")]);
+        assert_eq!(status, expected, "{name}: {value}");
+    }
+    let head = ada.send_raw_request("HEAD", &path, &[("Range", "bytes=0-9")], "");
+    assert_eq!((head.status().as_u16(), &*get_header(&head, "Content-Length")), (200, "1048576"));
     assert_eq!(ada.with_token("").send_raw_request("GET", &path, &[], "").status(), 401);
 
     ada.expect_success(
