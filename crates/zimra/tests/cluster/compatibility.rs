@@ -30,18 +30,37 @@ struct Recording {
 
 #[test]
 fn data_directories_of_released_versions_read_back_and_accept_writes() {
-    let archives: Vec<_> = fs::read_dir(FIXTURE_DIRECTORY).unwrap().collect();
-    assert!(!archives.is_empty());
-    archives.into_iter().for_each(|entry| check_fixture(&entry.unwrap().path()));
+    check_fixtures(false);
 }
 
-fn check_fixture(archive: &Path) {
+#[test]
+fn data_directories_of_released_versions_read_back_after_the_finalization() {
+    check_fixtures(true);
+}
+
+fn check_fixtures(is_finalized: bool) {
+    let archives: Vec<_> = fs::read_dir(FIXTURE_DIRECTORY).unwrap().collect();
+    assert!(!archives.is_empty());
+    archives.into_iter().for_each(|entry| check_fixture(&entry.unwrap().path(), is_finalized));
+}
+
+fn check_fixture(archive: &Path, is_finalized: bool) {
     let environment = Environment::new();
     create_cluster(&environment);
     // As for any moved directory, that file must be absent, or `up` refuses an unmarked copy.
     run_tar(&environment, archive, "--extract --no-same-owner --exclude=last-start.json");
-    let server = environment.start_server(&format!("up --base-port {}", environment.base_port));
-    environment.expect_success("status --wait-healthy");
+    let start_cluster = || {
+        let server = environment.start_server(&format!("up --base-port {}", environment.base_port));
+        environment.expect_success("status --wait-healthy");
+        server
+    };
+    if is_finalized {
+        // The next start converts every cell at its first lease.
+        let server = start_cluster();
+        environment.expect_success("upgrade finalize");
+        server.stop(Signal::TERM);
+    }
+    let server = start_cluster();
     let recordings = fs::read(environment.get_path("recordings.json")).unwrap();
     let recordings: [Recording; 3] = serde_json::from_slice(&recordings).unwrap();
     let newcomer = User::sign_up(&server, "newcomer");
