@@ -182,6 +182,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## HTTP and the Rust client
 
+- [Downloads ignored most conditions of RFC 9110](conditional-downloads.md)
+- [The terminal rewrote a downloaded file](download-was-rewritten.md)
 - [Cancelled reads shortened a session's pages](cancelled-reads-shortened-pages.md)
 - [Cancelled requests closed an HTTP/2 connection](cancelled-requests-closed-an-http2-connection.md)
 - [An early refusal reset the connection](early-refusal-reset-connection.md)
@@ -303,6 +305,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Tests and checkers
 
+- [The benchmark could end, or pass, without a verdict](benchmark-ended-without-a-verdict.md)
 - [The checker took a backward feed page for a late post](checker-missed-backward-pages.md)
 - [An event was reported 178 s late](event-was-178-seconds-late.md)
 - [A test of a second drain failed once, and Schemathesis once met a 503 (K42)](flaky-second-drain.md)
@@ -324,6 +327,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Web client and map
 
+- [The web client published a photo with its location](photo-kept-its-location.md)
 - [The map kept its state without a terminal](map-kept-old-state.md)
 - [The map named the wrong previous owner](map-named-wrong-previous-owner.md)
 - [The map's token never changes by itself (K30)](map-token-never-changed.md)

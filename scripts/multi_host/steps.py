@@ -131,13 +131,13 @@ class Machine:
             print(json.dumps(fault | FAULTS[name][1]), file=file)
 
     def stop_processes(self) -> None:
-        """Ends this machine's programs, and deletes its data except a kept history."""
+        """Ends this machine's programs, and deletes its data except its histories."""
         for role in ("preload", *ROLES):
             with suppress(FileNotFoundError, ProcessLookupError):
                 stop_supervisor(int(self._get_path(role, "pid").read_text()))
         shutil.rmtree(self.cluster, ignore_errors=True)
-        for path in self.work_directory.glob("zimra-history-*"):
-            print(f"{self.name} keeps the history of a broken promise in {path}")
+        for path in self.work_directory.glob("zimra-run-*.history"):
+            print(f"{self.name} keeps its histories in {path}")
 
     def _start_supervisor(self, role: str) -> subprocess.Popen[bytes]:
         command = [sys.executable, str(PROGRAM_DIRECTORY), "step", "--machine", self.name]

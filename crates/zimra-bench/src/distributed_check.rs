@@ -43,7 +43,8 @@ pub(crate) async fn check_histories(
     let partition_count = (parts.own.count * PARTITIONS_PER_PART) as u32;
     let partitioning = Partitioning(NonZeroU32::try_from(partition_count)?);
     let progress = progress::start_stage("partitioning the history", 1);
-    let records = route_records(paths, partitioning)?.exchange_values(parts, partitioning).await?;
+    let (records, truncated_file_count) = route_records(paths, partitioning)?;
+    let records = records.exchange_values(parts, partitioning).await?;
     let requests =
         request_streams(&records, partitioning)?.exchange_values(parts, partitioning).await?;
     let writes = supply_writes(&records, requests, partitioning)?;
@@ -62,6 +63,7 @@ pub(crate) async fn check_histories(
     };
     let results: Vec<_> = records.into_par_iter().zip(writes).map(check_partition).collect();
     let mut merged = PartialFindings::default();
+    merged.findings.statistics.unchecked.truncated_file_count = truncated_file_count;
     for result in results {
         merged.merge(result?);
     }
@@ -70,18 +72,20 @@ pub(crate) async fn check_histories(
     Ok(Findings { deliveries, ..merged.finish(options) })
 }
 
-/// A device's operations are all in one file, so they keep their order.
-fn route_records(paths: &[PathBuf], partitioning: Partitioning) -> Result<Outboxes> {
+/// A device's operations are all in one file, so they keep their order. Also counts truncated files.
+fn route_records(paths: &[PathBuf], partitioning: Partitioning) -> Result<(Outboxes, u64)> {
     let outboxes = Outboxes::new(partitioning);
-    paths.par_iter().try_for_each(|path| {
-        history_files::read_history(path, |record| {
+    let route_file = |path: &PathBuf| {
+        let is_truncated = history_files::read_history(path, |record| {
             partitioning
                 .route_record(&record)
                 .for_each(|index| outboxes.push_value(index, &record));
             Ok(())
-        })
-    })?;
-    Ok(outboxes)
+        })?;
+        Ok(u64::from(is_truncated))
+    };
+    let truncated_file_count = paths.par_iter().map(route_file).sum::<Result<_>>()?;
+    Ok((outboxes, truncated_file_count))
 }
 
 /// Sends each stream that a partition requires, with that partition's index, to the stream's owner.

@@ -49,7 +49,8 @@ use crate::report::Outcome;
 #[derive(Parser)]
 #[command(
     version,
-    after_help = "Exit codes: 0 passed, 1 error, 2 bad usage, 3 broken promise, 4 failed criterion."
+    after_help = "Exit codes: 0 passed, 1 error, 2 bad usage, 3 broken promise, 4 failed criterion, \
+                  5 unchecked."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -122,5 +123,5 @@ fn check_history(paths: &[PathBuf], options: CheckOptions) -> Result<Outcome> {
     let findings = history_files::check_histories(paths, options)?;
     let verdict = report::format_check(&findings.statistics, &findings.violations);
     writeln!(std::io::stdout(), "{verdict}")?;
-    Ok(if findings.violations.is_empty() { Outcome::Passed } else { Outcome::PromiseBroken })
+    Ok(Outcome::from_history(&findings.statistics, &findings.violations))
 }

@@ -13,7 +13,10 @@ use crate::scenario::Scenario;
 pub(crate) struct RunPlan {
     pub(crate) scenario: Scenario,
     pub(crate) cluster_directory: PathBuf,
+    /// It is removed when the run ends.
     pub(crate) output_directory: PathBuf,
+    /// It is created when the load starts, and outlives the run.
+    pub(crate) history_directory: PathBuf,
     pub(crate) part: Part,
     /// The generators of all parts together.
     pub(crate) generator_count: u16,
@@ -27,7 +30,8 @@ pub(crate) struct GeneratorFiles {
     /// The operations of the measurement, and the failed ones of the warm-up.
     pub(crate) samples: PathBuf,
     pub(crate) terminal_moves: PathBuf,
-    /// One `Duration`: the CPU time of the process during the measurement.
+    /// One `Duration`: the CPU time of the process during the measurement. It is empty if the
+    /// generator stopped its load early.
     pub(crate) cpu_time: PathBuf,
 }
 
@@ -39,9 +43,10 @@ impl RunPlan {
     }
 
     pub(crate) fn get_files(&self, generator_index: u16) -> GeneratorFiles {
-        let base = self.output_directory.join(format!("generator-{generator_index}"));
+        let name = format!("generator-{generator_index}");
+        let base = self.output_directory.join(&name);
         GeneratorFiles {
-            history: base.with_extension("history"),
+            history: self.history_directory.join(name).with_extension("history"),
             samples: base.with_extension("samples"),
             terminal_moves: base.with_extension("moves"),
             cpu_time: base.with_extension("cpu"),
@@ -49,7 +54,7 @@ impl RunPlan {
     }
 
     pub(crate) fn get_preload_history_path(&self) -> PathBuf {
-        self.output_directory.join("preload.history")
+        self.history_directory.join("preload.history")
     }
 
     /// Returns the indexes of this part's generators.

@@ -6,6 +6,8 @@ use anyhow::{Error, Result, anyhow};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::run::NO_VERDICT_TEXT;
+
 pub(crate) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     Runtime::new()?.block_on(cancel_on_signal(task))
 }
@@ -22,7 +24,7 @@ pub(crate) async fn cancel_on_signal<T>(task: impl Future<Output = Result<T>>) -
 pub(crate) fn exit_on_signal(directory: PathBuf) -> Result<()> {
     let interruption = wait_for_signal()?;
     tokio::spawn(async move {
-        eprintln!("error: {}", interruption.await);
+        eprintln!("error: {NO_VERDICT_TEXT}: {}", interruption.await);
         _ = std::fs::remove_dir_all(directory);
         std::process::exit(1);
     });

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use zimra_admin::{Cluster, Launcher};
 use zimra_config::ClusterConfig;
-use zimra_history::{HistoryReader, HistoryWriter, Record, Reply};
+use zimra_history::{Call, HistoryReader, HistoryWriter, Operation, Record, Reply};
 
 use crate::ports::reserve_ports;
 
@@ -31,8 +31,8 @@ fn start_host(cluster: &Cluster, host: usize) -> Launcher {
 fn run_command(directory: &Path, arguments: &str) -> (Option<i32>, String) {
     fs::write(directory.join("smoke.toml"), include_str!("smoke.toml")).unwrap();
     let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
-    let output =
-        command.args(arguments.split_whitespace()).current_dir(directory).output().unwrap();
+    command.args(arguments.split_whitespace()).current_dir(directory).env("TMPDIR", directory);
+    let output = command.output().unwrap();
     (output.status.code(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
 }
 
@@ -54,15 +54,15 @@ fn assert_scenario_passes(directory: &Path, arguments: &str) {
     assert!(code == Some(0) && text.contains("PASSED"), "the run failed with exit code {code:?}");
 }
 
-/// Copies a history, with only one satellite in each receipt.
-fn remove_second_copies(input: &Path, output: &Path) {
+/// Copies a history, with the operations for which `edit_operation` returns true.
+fn edit_history(input: &Path, output: &Path, edit_operation: impl Fn(&mut Operation) -> bool) {
     let mut reader = HistoryReader::new(BufReader::new(File::open(input).unwrap())).unwrap();
     let mut writer = HistoryWriter::new(BufWriter::new(File::create(output).unwrap())).unwrap();
     while let Some(mut record) = reader.read_record().unwrap() {
         if let Record::Operation(operation) = &mut record
-            && let Reply::Appended { receipt: Some(receipt), .. } = &mut operation.reply
+            && !edit_operation(operation)
         {
-            receipt.stored_on.truncate(1);
+            continue;
         }
         writer.write_record(&record).unwrap();
     }
@@ -101,8 +101,82 @@ fn run_keeps_the_promises_and_its_history_can_be_checked() {
     assert!((Some(80.0)..Some(110.0)).contains(&accounted_percent), "{accounted_percent:?}");
 
     assert_command(directory, "check valid", 0, "were kept");
-    remove_second_copies(&directory.join("valid"), &directory.join("invalid"));
+    let (valid, invalid) = (directory.join("valid"), directory.join("invalid"));
+    edit_history(&valid, &invalid, |operation| {
+        if let Reply::Appended { receipt: Some(receipt), .. } = &mut operation.reply {
+            receipt.stored_on.truncate(1);
+        }
+        true
+    });
     assert_command(directory, "check invalid", 3, "P1 SingleCopy");
+    edit_history(&valid, &invalid, |it| it.call != Call::StartReadBack);
+    assert_command(directory, "check invalid", 5, "UNCHECKED");
+    edit_history(&valid, &invalid, |it| it.call != Call::StartSettledReads);
+    assert_command(directory, "check invalid", 5, "UNCHECKED");
+    edit_history(&valid, &invalid, |it| !matches!(it.call, Call::ReadFile { .. }));
+    assert_command(directory, "check invalid", 5, "UNCHECKED");
+}
+
+/// Runs the smoke scenario, and calls `disturb` with one of its generators during the measurement.
+/// Returns the exit code and output of the run, and that of the check of its kept histories.
+fn run_with_disturbed_generator(disturb: impl FnOnce(Pid)) -> [(Option<i32>, String); 2] {
+    let (directory, reservation) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let (directory, port) = (directory.path(), reservation.local_addr().unwrap().port() + 1);
+    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_zimra-bench").unwrap());
+    command.args(["run", "tests/smoke.toml", "--set=empty_cluster_s=0", "--duration=12"]);
+    command.args(["--base-port", &port.to_string(), "--temp-dir"]).arg(directory);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("measuring")));
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", child.id())).unwrap();
+    let generator = children.split_whitespace().find(|pid| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("generate"))
+    });
+    disturb(Pid::from_raw(generator.unwrap().parse().unwrap()).unwrap());
+    let (text, output) = (Vec::from_iter(lines).join("\n"), child.wait_with_output().unwrap());
+    let paths = list_kept_histories(directory).join(" ");
+    let text = text + str::from_utf8(&output.stdout).unwrap();
+    [(output.status.code(), text), run_command(directory, &format!("check {paths}"))]
+}
+
+/// Asserts that `directory` has only a directory of histories, and returns their paths.
+fn list_kept_histories(directory: &Path) -> Vec<String> {
+    let list_paths =
+        |it: &Path| Vec::from_iter(it.read_dir().unwrap().map(|it| it.unwrap().path()));
+    let [kept] = &list_paths(directory)[..] else { panic!("{:?}", list_paths(directory)) };
+    assert_eq!(kept.extension().unwrap(), "history");
+    list_paths(kept).iter().map(|it| it.display().to_string()).collect()
+}
+
+#[test]
+fn generator_that_falls_behind_stops_its_load_and_reads_its_writes_back() {
+    let [run, check] = run_with_disturbed_generator(|pid| {
+        kill_process(pid, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_secs(6));
+        kill_process(pid, Signal::CONT).unwrap();
+    });
+    let is_stop_reported =
+        |it: &str| it.starts_with("generators.stopped") && it.ends_with("FAILED");
+    assert!(run.1.lines().any(is_stop_reported), "{}", run.1);
+    // A write that was in flight during the pause breaks P5.
+    for ((code, text), code_without_violation) in [(run, 4), (check, 0)] {
+        assert_eq!(
+            code,
+            Some(if text.contains("\nP5 ") { 3 } else { code_without_violation }),
+            "{text}"
+        );
+        assert!(text.contains("Read back") && !text.contains("no final read"), "{text}");
+        assert!((1..=4).all(|number| !text.contains(&format!("\nP{number} "))), "{text}");
+    }
+}
+
+#[test]
+fn run_with_a_dead_generator_is_unchecked_and_the_others_read_their_writes_back() {
+    for (code, text) in run_with_disturbed_generator(|it| kill_process(it, Signal::KILL).unwrap()) {
+        assert_eq!(code, Some(5), "{text}");
+        assert!(text.contains("1 histories are truncated"), "{text}");
+        assert!(text.contains("Read back") && !text.contains("Read back 0 "), "{text}");
+    }
 }
 
 /// The rate limit refuses the celebrity's second post for longer than the client's timeout.
@@ -161,7 +235,8 @@ fn interrupt_ends_a_run_that_is_processing_its_history() {
     }
     child.kill().unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(1));
-    assert_eq!(directory.join("temporary").read_dir().unwrap().count(), 0);
+    let paths = list_kept_histories(&directory.join("temporary")).join(" ");
+    assert_command(directory, &format!("check {paths}"), 0, "were kept");
 }
 
 #[test]

@@ -90,6 +90,7 @@ impl Display for Reply {
             Self::Posts { posts, .. } | Self::Feed { posts, .. } => {
                 write!(formatter, "{} posts", posts.len())
             }
+            Self::Likes { posts, .. } => write!(formatter, "{} likes", posts.len()),
             Self::ReadEvent { sequence, .. } => write!(formatter, "read #{sequence}"),
             Self::DeleteEvent { sequence, .. } => write!(formatter, "deleted #{sequence}"),
             Self::GapEvent { after, before, .. } => {

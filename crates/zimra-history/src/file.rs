@@ -68,6 +68,11 @@ impl<W: Write> HistoryWriter<W> {
     /// Writes the end marker, flushes, and returns the output.
     pub fn finish(mut self) -> Result<W, HistoryError> {
         self.output.write_all(&0_u32.to_le_bytes())?;
+        self.finish_truncated()
+    }
+
+    /// Is [`Self::finish`] without the end marker, for a history that lacks records.
+    pub fn finish_truncated(mut self) -> Result<W, HistoryError> {
         self.output.flush()?;
         Ok(self.output)
     }

@@ -43,6 +43,19 @@ pub struct Statistics {
     pub receipt_count: u64,
     /// The distinct leases in receipts and lease records.
     pub lease_count: u64,
+    /// What the history cannot show to be kept.
+    pub unchecked: Unchecked,
+}
+
+/// The gaps of a history. With any, the absence of violations proves no promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unchecked {
+    /// The acknowledged messages, posts, files, likes and read positions without a final read.
+    pub write_count: u64,
+    /// The accounts that did not read their feeds and lists after all deliveries had ended.
+    pub reader_count: u64,
+    /// The history files without their end. A missing write can also cause a false violation.
+    pub truncated_file_count: u64,
 }
 
 impl Statistics {
@@ -56,6 +69,12 @@ impl Statistics {
             read_import_count: self.read_import_count + other.read_import_count,
             receipt_count: self.receipt_count + other.receipt_count,
             lease_count: self.lease_count + other.lease_count,
+            unchecked: Unchecked {
+                write_count: self.unchecked.write_count + other.unchecked.write_count,
+                reader_count: self.unchecked.reader_count + other.unchecked.reader_count,
+                truncated_file_count: self.unchecked.truncated_file_count
+                    + other.unchecked.truncated_file_count,
+            },
         };
     }
 }

@@ -25,7 +25,7 @@ pub use checker::{CheckOptions, Checker};
 pub use checks::Delivery;
 pub use feed_lag::FeedLag;
 pub use file::{HistoryError, HistoryReader, HistoryWriter};
-pub use findings::{Findings, Statistics};
+pub use findings::{Findings, Statistics, Unchecked};
 pub use partition::{PartialFindings, Partition, Partitioning};
 pub use record::{
     AppendKind, Call, Content, ConversationRow, Digest, Entry, FeedPosition, Fingerprint,

@@ -171,6 +171,10 @@ pub enum Call {
     SetBacklogLimit(Option<u32>),
     /// Creates a direct conversation, unless the account's list has it.
     OpenDirect(ConversationKey),
+    /// Likes a post, or removes the like.
+    SetLiked { post: PostKey, is_liked: bool },
+    /// Reads a page of the changes of the account's likes.
+    ListLikes { is_first_page: bool },
 }
 
 impl Call {
@@ -187,6 +191,7 @@ impl Call {
                 | Self::DeclareFile { .. }
                 | Self::DeleteFile(_)
                 | Self::OpenDirect(_)
+                | Self::SetLiked { .. }
         )
     }
 }
@@ -234,6 +239,8 @@ pub enum Reply {
     FileContent(Option<Fingerprint>),
     /// The event stream has caught up, which ends its `backlog_limit`.
     CaughtUpEvent,
+    /// The posts that a page of the changes of likes shows as having been liked.
+    Likes { posts: Vec<PostKey>, has_more: bool },
 }
 
 impl Reply {

@@ -59,6 +59,23 @@ impl Translator {
         call.unwrap_or(if is_write { Call::OtherWrite } else { Call::OtherRead })
     }
 
+    /// Lists the read positions of `request` after the first, which is that of its own call.
+    pub fn list_further_calls(&self, request: &Request) -> Vec<Call> {
+        match &request.operation {
+            api::Operation::Conversation(ConversationRequest::SetPositions { items }) => {
+                self.translate_positions(items).skip(1).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn translate_positions(&self, items: &[api::PositionUpdate]) -> impl Iterator<Item = Call> {
+        items.iter().filter(|it| it.read_sequence > 0).filter_map(|item| {
+            let conversation = self.cipher.decrypt_conversation(item.conversation_id)?;
+            Some(Call::MarkRead { conversation, sequence: item.read_sequence })
+        })
+    }
+
     /// Translates the result of `call`.
     pub fn translate_result(&self, call: &Call, result: &Result<Response, Error>) -> Reply {
         match result {
@@ -142,11 +159,15 @@ impl Translator {
                 kind: AppendKind::Reply,
                 attachment: None,
             },
+            PostRequest::SetLiked { post_id, is_liked } => {
+                Call::SetLiked { post: self.cipher.decrypt_post(post_id)?, is_liked }
+            }
+            PostRequest::ListLikes { page } => {
+                Call::ListLikes { is_first_page: page.cursor.is_none() }
+            }
             PostRequest::ListReplies { .. }
             | PostRequest::GetPosts { .. }
             | PostRequest::ListFollowers { .. }
-            | PostRequest::SetLiked { .. }
-            | PostRequest::ListLikes { .. }
             | PostRequest::ListNotifications { .. }
             | PostRequest::MarkNotificationsRead { .. }
             | PostRequest::RemoveReply { .. }
@@ -202,11 +223,7 @@ impl Translator {
             }
             // A call has a fixed size, so it names only the first read position.
             ConversationRequest::SetPositions { ref items } => {
-                let item = items.iter().find(|it| it.read_sequence > 0)?;
-                Call::MarkRead {
-                    conversation: decrypt_id(item.conversation_id)?,
-                    sequence: item.read_sequence,
-                }
+                self.translate_positions(items).next()?
             }
             ConversationRequest::ListMessages { conversation_id, range, .. } => {
                 Call::ListMessages { conversation: decrypt_id(conversation_id)?, range }
@@ -313,6 +330,12 @@ impl Translator {
                 next_cursor: page.next_cursor.map(|cursor| Fingerprint::new(&cursor.0)),
                 since_cursor: Fingerprint::new(&page.since_cursor.0),
                 has_more: page.has_more,
+            },
+            (Call::ListLikes { .. }, Response::Likes(page)) => Reply::Likes {
+                posts: (page.items.iter().filter(|it| it.is_liked))
+                    .map(|it| self.cipher.decrypt_post(it.post_id))
+                    .collect::<Option<_>>()?,
+                has_more: page.next_cursor.is_some(),
             },
             (Call::DeclareFile { .. }, Response::Upload(upload)) => {
                 let media =

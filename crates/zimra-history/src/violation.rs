@@ -27,7 +27,7 @@ pub enum Promise {
 /// One way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ViolationKind {
-    /// An acknowledged message, post or file is absent, replaced, or deleted without a request.
+    /// An acknowledged message, post, file or like is absent, replaced, or deleted without a request.
     LostWrite,
     /// The final reads did not return an acknowledged message or post.
     UnverifiedWrite,

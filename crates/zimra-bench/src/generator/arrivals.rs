@@ -30,6 +30,9 @@ impl Arrival {
     }
 
     pub(super) fn start_action(self) {
+        if self.session.device.get_generator().is_load_stopped.get() {
+            return;
+        }
         self.session.start_action(self.action, self.time);
         Self::schedule_next(self.session, self.time..self.end);
     }

@@ -41,6 +41,8 @@ impl Label {
 pub(super) struct StartedRequest {
     pub(super) label: Option<Label>,
     call: Call,
+    /// The other writes of a batch.
+    further_calls: Vec<Call>,
     start: Timestamp,
 }
 
@@ -95,13 +97,15 @@ impl Device {
 
     /// Describes `request`, which is sent next.
     pub(super) fn describe_start(&self, label: Option<Label>, request: &Request) -> StartedRequest {
-        let call = self.get_generator().translator.translate_request(self.account, request);
-        StartedRequest { label, call, start: clock::get_time() }
+        let translator = &self.get_generator().translator;
+        let call = translator.translate_request(self.account, request);
+        let further_calls = translator.list_further_calls(request);
+        StartedRequest { label, call, further_calls, start: clock::get_time() }
     }
 
     pub(super) fn record_reply(
         &self,
-        StartedRequest { label, call, start }: StartedRequest,
+        StartedRequest { label, call, further_calls, start }: StartedRequest,
         (result, RetryTrace { first_signal, .. }): &sans_io::Reply,
     ) {
         let (generator, end) = (self.get_generator(), clock::get_time());
@@ -118,14 +122,18 @@ impl Device {
                 ..self.create_sample(label, end)
             });
         }
-        if let (Call::Append { stream, .. }, Reply::Appended { entry, .. }) = (call, &reply) {
-            generator.write_log.borrow_mut().add_write(self, stream, entry.sequence);
+        if let Ok(response) = result {
+            generator.write_log.borrow_mut().add_write(self, call, &reply, response);
         }
-        generator.write_record(&Record::Operation(Operation {
-            start,
-            first_retry_signal: first_signal.map(|(_, delay)| start + delay),
-            ..self.create_operation(call, reply, end)
-        }));
+        let write_operation = |call, reply| {
+            generator.write_record(&Record::Operation(Operation {
+                start,
+                first_retry_signal: first_signal.map(|(_, delay)| start + delay),
+                ..self.create_operation(call, reply, end)
+            }));
+        };
+        further_calls.into_iter().for_each(|call| write_operation(call, reply.clone()));
+        write_operation(call, reply);
     }
 
     /// Sends `request`, and stops waiting after `timeout` as if its acknowledgement were lost.

@@ -53,7 +53,7 @@ use crate::population::Population;
 use crate::samples::{Sample, TerminalMove};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the backlog of a generator that cannot keep up, whose run would measure only itself.
+/// A generator that is this far behind stops its load, which would measure only its own backlog.
 const MAX_LAG: Duration = Duration::from_secs(5);
 
 struct Outputs {
@@ -83,6 +83,8 @@ struct Generator {
     write_log: RefCell<WriteLog>,
     readers: RefCell<Readers>,
     final_read_answered_at: Cell<Timestamp>,
+    /// Set once the lag has exceeded [`MAX_LAG`]. Open streams continue, and the final reads follow.
+    is_load_stopped: Cell<bool>,
     /// A fatal error replaces the outputs, which ends the generator.
     outputs: RefCell<Result<Outputs>>,
 }
@@ -98,9 +100,13 @@ async fn run_generator(
     tokio::task::spawn_local(generator.reactor.clone().run());
     let run_stages = async {
         let terminals = generator.start_terminals();
-        tokio::join!(generator.wait_for_session_starts(), generator.measure_cpu_time());
+        let ((), cpu_time) =
+            tokio::join!(generator.wait_for_session_starts(), generator.measure_cpu_time());
         generator.tasks.close();
         generator.tasks.wait().await;
+        if !generator.is_load_stopped.get() {
+            generator.write_output(|it| write_value(&cpu_time, &mut it.cpu_time));
+        }
         generator.finish_phase(Phase::Load);
         read_back::read_back_writes(&generator, &terminals).await;
         generator.finish_phase(Phase::ReadBack);
@@ -151,6 +157,7 @@ impl Generator {
             write_log: RefCell::default(),
             readers: RefCell::default(),
             final_read_answered_at: Cell::default(),
+            is_load_stopped: Cell::default(),
             outputs: RefCell::new(Ok(Outputs {
                 history: create_history(&files.history)?,
                 samples: create_file(&files.samples)?,
@@ -186,11 +193,11 @@ impl Generator {
         self.progress.borrow_mut().finished_phase = Some(phase);
     }
 
-    async fn measure_cpu_time(&self) {
+    async fn measure_cpu_time(&self) -> Duration {
         clock::sleep_until(self.measurement.start).await;
         let start = clock::get_cpu_time();
         clock::sleep_until(self.measurement.end).await;
-        self.write_output(|it| write_value(&(clock::get_cpu_time() - start), &mut it.cpu_time));
+        clock::get_cpu_time() - start
     }
 
     /// Returns a device number that no generator of the run has used.
@@ -199,21 +206,17 @@ impl Generator {
         count * u32::from(self.plan.generator_count) + u32::from(self.index)
     }
 
-    fn abort_run(&self, error: anyhow::Error) {
-        *self.outputs.borrow_mut() = Err(error);
-    }
-
     fn write_record(&self, record: &Record) {
         self.write_output(|outputs| Ok(outputs.history.write_record(record)?));
     }
 
     fn write_sample(&self, sample: &Sample) {
-        if sample.generator_lag > MAX_LAG {
-            self.abort_run(anyhow!(
-                "generator {} is over {MAX_LAG:?} behind its schedule: lower --scale, raise \
-                 `generator_count` or use a machine with more idle cores",
+        if sample.generator_lag > MAX_LAG && !self.is_load_stopped.replace(true) {
+            eprintln!(
+                "generator {} is over {MAX_LAG:?} behind its schedule, and stops its load: lower \
+                 --scale, raise `generator_count` or use a machine with more idle cores",
                 self.index
-            ));
+            );
         }
         self.progress.borrow_mut().add_sample(sample);
         let is_warmup_error =

@@ -5,10 +5,11 @@
 //! A generator exits when its input closes, so none outlives its coordinator.
 
 use std::cell::{Cell, RefCell};
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
 use std::process::Stdio;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::FutureExt;
 use indicatif::ProgressBar;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -84,7 +85,16 @@ async fn run_child(
         () = report_settlement => {}
     }
     let status = child.wait().await?;
-    ensure!(status.success(), "generator {index} failed with {status}");
+    if !status.success() {
+        eprintln!("generator {index} failed with {status}, so its figures are discarded");
+        let files = plan.get_files(index);
+        // Its history stays, and counts as truncated even if the file did not exist.
+        File::options().create(true).append(true).open(files.history)?;
+        for path in [files.samples, files.terminal_moves, files.cpu_time] {
+            File::create(path)?;
+        }
+        total.borrow_mut().finished_phase = Some(Phase::SettledReads);
+    }
     Ok(())
 }
 

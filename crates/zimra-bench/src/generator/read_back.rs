@@ -1,5 +1,5 @@
-//! The final reads of every acknowledged message and post, by its writer. The checker judges the
-//! results, and notices a write that was not read.
+//! The final reads of every acknowledged message, post, file, like and read position, by its
+//! writer. The checker judges the results, and notices a write that was not read.
 
 use std::cell::Cell;
 use std::hash::BuildHasher;
@@ -10,12 +10,14 @@ use futures::{StreamExt, stream};
 use rustc_hash::FxBuildHasher;
 use zimra_history::{Call, Reply, StreamKey};
 use zimra_protocol::api::{
-    ConversationRequest, MessageRange, Operation, PageQuery, PostRequest, Response,
+    ConversationRequest, MediaRequest, MessageRange, Operation, Page, PageQuery, PostRequest,
+    Response, Upload,
 };
-use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
+use zimra_protocol::limits::{MAX_MEDIA_PART_BYTES, MAX_PAGE_ITEMS};
+use zimra_protocol::{AccountKey, ConversationKey, Error, MediaId, Timestamp};
 
 use super::device::Device;
+use super::settled_reads::read_conversation_list;
 use super::{Generator, Terminal};
 use crate::clock;
 
@@ -28,10 +30,20 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The final reads end once none of them has been answered for this long.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// What a final read must return.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Entries(StreamKey),
+    File(MediaId),
+    Likes,
+    ReadPositions,
+}
+
 #[derive(Clone)]
 struct AcknowledgedWrite {
     account: AccountKey,
-    stream: StreamKey,
+    target: Target,
+    /// That of an entry.
     sequence: u64,
     terminal: Rc<Terminal>,
 }
@@ -41,9 +53,26 @@ struct AcknowledgedWrite {
 pub(super) struct WriteLog(Vec<AcknowledgedWrite>);
 
 impl WriteLog {
-    pub(super) fn add_write(&mut self, device: &Device, stream: StreamKey, sequence: u64) {
+    pub(super) fn add_write(
+        &mut self,
+        device: &Device,
+        call: Call,
+        reply: &Reply,
+        response: &Response,
+    ) {
+        let (target, sequence) = match (call, reply, response) {
+            (Call::Append { stream, .. }, Reply::Appended { entry, .. }, _) => {
+                (Target::Entries(stream), entry.sequence)
+            }
+            (_, _, Response::Upload(Upload { media: Some(media), .. })) => {
+                (Target::File(media.media_id), 0)
+            }
+            (Call::SetLiked { .. }, ..) => (Target::Likes, 0),
+            (Call::MarkRead { .. }, ..) => (Target::ReadPositions, 0),
+            _ => return,
+        };
         let (account, terminal) = (device.account, device.terminal.clone());
-        self.0.push(AcknowledgedWrite { account, stream, sequence, terminal });
+        self.0.push(AcknowledgedWrite { account, target, sequence, terminal });
     }
 }
 
@@ -55,10 +84,10 @@ pub(super) async fn read_back_writes(generator: &Generator, terminals: &[Rc<Term
     let mut writes = generator.write_log.take().0;
     // The order is random in the cell, so that the concurrent reads go to many satellites.
     writes.sort_unstable_by_key(|it| {
-        (FxBuildHasher.hash_one(it.account), it.account, it.stream, it.sequence)
+        (FxBuildHasher.hash_one(it.account), it.account, it.target, it.sequence)
     });
     stream::iter(writes.chunk_by(|first, second| first.account == second.account))
-        .map(|writes| generator.tasks.spawn_local(read_streams(writes.to_vec())))
+        .map(|writes| generator.tasks.spawn_local(read_targets(writes.to_vec())))
         .buffer_unordered(concurrency)
         .count()
         .await;
@@ -121,15 +150,33 @@ async fn read_preload(device: Device) {
 }
 
 /// Reads the sorted `writes` of one account.
-async fn read_streams(writes: Vec<AcknowledgedWrite>) {
+async fn read_targets(writes: Vec<AcknowledgedWrite>) {
     let device = Device::new(&writes[0].terminal, writes[0].account);
     device.record_instant(Call::StartReadBack, Reply::Done);
-    for writes in writes.chunk_by(|first, second| first.stream == second.stream) {
+    for writes in writes.chunk_by(|first, second| first.target == second.target) {
         let sequences = Vec::from_iter(writes.iter().map(|write| write.sequence));
-        match writes[0].stream {
-            StreamKey::Conversation(key) => read_messages(&device, key, &sequences).await,
-            StreamKey::Posts(_) => read_posts(&device, sequences[0]).await,
+        match writes[0].target {
+            Target::Entries(StreamKey::Conversation(key)) => {
+                read_messages(&device, key, &sequences).await;
+            }
+            Target::Entries(StreamKey::Posts(_)) => read_posts(&device, sequences[0]).await,
+            Target::File(media_id) => {
+                let limit_bytes = MAX_MEDIA_PART_BYTES;
+                let request = MediaRequest::ReadMedia { media_id, offset: 0, limit_bytes };
+                read_until_answered(&device, request.into()).await;
+            }
+            Target::Likes => read_likes(&device).await,
+            Target::ReadPositions => read_conversation_list(&device).await,
         }
+    }
+}
+
+async fn read_likes(device: &Device) {
+    let mut page = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
+    while let Some(Response::Likes(Page { next_cursor: cursor @ Some(_), .. })) =
+        read_until_answered(device, PostRequest::ListLikes { page }.into()).await
+    {
+        page.cursor = cursor;
     }
 }
 

@@ -69,7 +69,7 @@ pub(super) async fn run_ordinary_sessions(
     let mut random = terminal.create_rng(session_index);
     let mut required_weight = None;
     clock::sleep_until(start).await;
-    while start < measurement.end {
+    while start < measurement.end && !terminal.generator.is_load_stopped.get() {
         let is_roaming = load.roaming_share.sample(&mut random);
         let home = population.find_cell(home).filter(|_| !is_roaming);
         let new_account = population.sample_writer(home, required_weight, &mut random);

@@ -109,8 +109,13 @@ pub(super) fn evaluate_criteria(
         evaluate(name, create_upper_bound(maximum), if_slow, if_absent)
     });
     let resources = RESOURCE_TARGETS.map(|(name, it)| evaluate(name, it, Missed, NotMeasured));
-    let failures = ["errors.unexpected", "satellites.crashes", "faults.unhealthy_groups"]
-        .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
+    let failures = [
+        "errors.unexpected",
+        "satellites.crashes",
+        "faults.unhealthy_groups",
+        "generators.stopped",
+    ]
+    .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
     let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
     let missing_counts = (list_required_counts(scenario, tenure_length).into_iter())
         .map(|name| evaluate(name, Bounds { minimum: Some(1.0), maximum: None }, if_slow, if_slow))

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
-use zimra_history::{Findings, Statistics, Violations};
+use zimra_history::{Findings, Statistics, Unchecked, Violations};
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::LeaseEvent;
 use zimra_protocol::{SatelliteId, Timestamp};
@@ -70,6 +70,20 @@ pub(crate) enum Outcome {
     Passed = 0,
     PromiseBroken = 3,
     CriterionFailed = 4,
+    Unchecked = 5,
+}
+
+impl Outcome {
+    /// Returns the verdict on the promises.
+    pub(crate) fn from_history(statistics: &Statistics, violations: &Violations) -> Self {
+        if !violations.is_empty() && statistics.unchecked.truncated_file_count == 0 {
+            Self::PromiseBroken
+        } else if statistics.unchecked != Unchecked::default() {
+            Self::Unchecked
+        } else {
+            Self::Passed
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -95,12 +109,10 @@ impl Report {
         let Observations { plan, schedule, faults, findings, .. } = observations;
         let criteria =
             criteria::evaluate_criteria(&plan.scenario, schedule.get_tenure_length(), &metrics);
-        let outcome = if !findings.violations.is_empty() {
-            Outcome::PromiseBroken
-        } else if criteria.iter().any(|criterion| criterion.verdict == Verdict::Failed) {
-            Outcome::CriterionFailed
-        } else {
-            Outcome::Passed
+        let has_failed = criteria.iter().any(|criterion| criterion.verdict == Verdict::Failed);
+        let outcome = match Outcome::from_history(&findings.statistics, &findings.violations) {
+            Outcome::Passed if has_failed => Outcome::CriterionFailed,
+            outcome => outcome,
         };
         Ok(Self {
             format_version: FORMAT_VERSION,

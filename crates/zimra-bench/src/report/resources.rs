@@ -92,14 +92,19 @@ pub(super) fn write_generator_metrics(
     metrics: &mut Metrics,
 ) -> Result<()> {
     let (mut total_us, mut maximum) = (0, Duration::ZERO);
+    let mut finished_count = 0_u64;
     for files in plan.list_files() {
         read_values(&files.cpu_time, |cpu_time: Duration| {
+            finished_count += 1;
             total_us += cpu_time.as_micros() as u64;
             maximum = maximum.max(cpu_time);
         })?;
     }
     total_us.merge_parts(parts)?;
     maximum.merge_parts(parts)?;
+    finished_count.merge_parts(parts)?;
+    metrics
+        .set_value("generators.stopped", f64::from(plan.generator_count) - finished_count as f64);
     let (total_us, duration_s) = (total_us as f64, plan.scenario.duration_s.0);
     let operation_count = metrics.get_value("operations.total");
     metrics.set_value("generators.cores", total_us / 1e6 / duration_s);

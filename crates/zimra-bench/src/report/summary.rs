@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use zimra_history::{Statistics, Violations};
+use zimra_history::{Statistics, Unchecked, Violations};
 
 use super::criteria::{Evaluation, Verdict, is_void};
 use super::latency::OPERATION_CLASSES;
@@ -41,9 +41,29 @@ pub(crate) fn format_check(statistics: &Statistics, violations: &Violations) -> 
             statistics.read_back_write_count,
             statistics.acknowledged_write_count,
         )?;
-        match violations.counts.values().sum::<u64>() {
-            0 => write!(formatter, "Promises P1 to P5 were kept."),
-            count => write!(formatter, "{violations}BROKEN PROMISE: {count} violations."),
+        write!(formatter, "{violations}")?;
+        let Unchecked { write_count, reader_count, truncated_file_count } = statistics.unchecked;
+        if truncated_file_count > 0 {
+            writeln!(
+                formatter,
+                "{truncated_file_count} histories are truncated. Their missing writes can cause false \
+                 violations."
+            )?;
+        }
+        if write_count + reader_count > 0 {
+            writeln!(
+                formatter,
+                "{write_count} acknowledged writes had no final read. {reader_count} accounts did \
+                 not read their feeds and lists in a settled cluster."
+            )?;
+        }
+        match Outcome::from_history(statistics, violations) {
+            Outcome::PromiseBroken => {
+                let count: u64 = violations.counts.values().sum();
+                write!(formatter, "BROKEN PROMISE: {count} violations.")
+            }
+            Outcome::Unchecked => write!(formatter, "UNCHECKED: the history is incomplete."),
+            _ => write!(formatter, "Promises P1 to P5 were kept."),
         }
     })
 }
@@ -69,7 +89,9 @@ impl Display for Report {
         let failed = self.criteria.iter().filter(|criterion| criterion.verdict == Verdict::Failed);
         match self.outcome {
             Outcome::Passed => write!(formatter, "PASSED."),
-            Outcome::PromiseBroken => write!(formatter, "The figures of this run are void."),
+            Outcome::PromiseBroken | Outcome::Unchecked => {
+                write!(formatter, "The figures of this run are void.")
+            }
             Outcome::CriterionFailed => write!(formatter, "FAILED CRITERIA: {}.", failed.count()),
         }
     }

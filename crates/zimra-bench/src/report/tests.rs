@@ -61,6 +61,7 @@ fn create_plan(directory: &Path, scenario: &str) -> RunPlan {
         scenario: Scenario::parse(scenario, &[]).unwrap(),
         cluster_directory: directory.into(),
         output_directory: directory.into(),
+        history_directory: directory.into(),
         part: Parts::default().own,
         generator_count: 1,
         load_start: create_time(0),
@@ -235,13 +236,14 @@ fn shipped_scenarios_are_valid() {
         let scenario = Scenario::load(&entry.unwrap().path(), &[]).unwrap();
         let schedule = scenario.build_cluster_config().unwrap().build_schedule().unwrap();
         let population = Population::new(&scenario, &schedule).unwrap();
-        let (cluster_directory, output_directory) = Default::default();
+        let (cluster_directory, output_directory, history_directory) = Default::default();
         let load_start = create_time(0);
         let plan = RunPlan {
             part: Parts::default().own,
             scenario,
             cluster_directory,
             output_directory,
+            history_directory,
             generator_count: 1,
             load_start,
         };

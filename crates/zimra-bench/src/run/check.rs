@@ -33,7 +33,7 @@ pub(super) fn collect_histories(
     plan: &RunPlan,
     satellites: &SatelliteLogs,
 ) -> Result<Vec<PathBuf>> {
-    let lease_path = plan.output_directory.join("leases.history");
+    let lease_path = plan.history_directory.join("leases.history");
     write_lease_history(&lease_path, satellites)?;
     let generator_paths = plan.list_files().map(|files| files.history);
     Ok(generator_paths.chain([plan.get_preload_history_path(), lease_path]).collect())

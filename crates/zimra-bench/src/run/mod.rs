@@ -28,6 +28,9 @@ use crate::scenario::{Override, Scenario};
 use crate::signals::{cancel_on_signal, exit_on_signal};
 use crate::{clock, generator, history_files, preload, progress};
 
+/// Starts the error of a run whose load had started.
+pub(crate) const NO_VERDICT_TEXT: &str = "the run is UNCHECKED";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The scenario file
@@ -41,7 +44,7 @@ pub(crate) struct Arguments {
     /// Plot latency and handoffs over time as SVG, for the first region if there is one
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
-    /// Keep the history, for `zimra-bench check` [default: in --temp-dir, if a promise is broken]
+    /// Merge the histories into this file, for `zimra-bench check` [default: keep them in --temp-dir]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// The measured time
@@ -77,7 +80,8 @@ impl Arguments {
     pub(crate) fn run_scenario(self, options: CheckOptions) -> Result<Outcome> {
         progress::start_clock();
         let scenario = self.load_scenario()?;
-        let directory = tempfile::tempdir_in(&self.temp_dir).context("invalid --temp-dir")?;
+        let directory = tempfile::Builder::new().prefix("zimra-run-").tempdir_in(&self.temp_dir);
+        let directory = directory.context("invalid --temp-dir")?;
         watcher::start_watcher(directory.path())?;
         let cluster = match &self.join {
             Some(data_directory) => Cluster::open(data_directory)?,
@@ -101,14 +105,18 @@ impl Arguments {
             scenario,
             cluster_directory: cluster.directory.get_root().to_owned(),
             output_directory: directory.path().to_owned(),
+            history_directory: directory.path().with_extension("history"),
             load_start: clock::get_time(),
         };
         report::validate_criteria(plan, population, schedule)?;
         // A path that cannot be written must fail before the run, not after it.
         let outputs =
             Outputs::create_files(self.report.as_deref(), self.plot.as_deref(), parts.own)?;
+        let history_directory = plan.history_directory.clone();
         let run = self.observe_run(&cluster, population, parts, plan, options);
-        outputs.write_results(runtime.block_on(cancel_on_signal(run))?)
+        let result =
+            runtime.block_on(cancel_on_signal(run)).and_then(|it| outputs.write_results(it));
+        if history_directory.exists() { result.context(NO_VERDICT_TEXT) } else { result }
     }
 
     /// Runs the load, checks its history, and gives every part the observations of part 0.
@@ -142,14 +150,10 @@ impl Arguments {
         let (cipher, path) = (load_cipher(cluster)?, plan.get_preload_history_path());
         preload::write_history(population, &cipher, parts.own, &path)?;
         let paths = check::collect_histories(plan, &satellites)?;
+        let findings = check::check_histories(parts, &paths, options, initial_offset).await?;
         if let Some(file) = history_file {
             history_files::merge_histories(&paths, file)?;
-        }
-        let findings = check::check_histories(parts, &paths, options, initial_offset).await?;
-        let is_broken = parts.broadcast_value(!findings.violations.is_empty()).await?;
-        if is_broken && self.history.is_none() {
-            let path = history_files::keep_histories(&paths, &self.temp_dir)?;
-            eprintln!("a promise is broken, so the history is kept in {}", path.display());
+            std::fs::remove_dir_all(&plan.history_directory)?;
         }
 
         // A fault's tagged encoding needs a self-describing format.

@@ -50,6 +50,8 @@ pub(super) async fn run_stages(
     } else {
         prepare_joined_cluster(&admin, population, parts).await?;
     }
+    std::fs::create_dir(&plan.history_directory)?;
+    eprintln!("the histories are in {}", plan.history_directory.display());
     plan.load_start = parts.broadcast_value(clock::get_time() + GENERATOR_START_DELAY).await?;
     if parts.own.index > 0 {
         generator::run_generators(plan, &admin).await?;

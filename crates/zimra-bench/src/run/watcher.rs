@@ -37,7 +37,7 @@ pub(crate) fn watch_parent(directory: &Path) -> Result<()> {
         std::thread::sleep(REMOVAL_RETRY_DELAY);
     }
     bail!(
-        "the run was killed or has crashed; if no cause is shown above, the machine may have run out \
-         of memory, or of disk space in --temp-dir"
+        "the run was killed or has crashed, and is UNCHECKED; if no cause is shown above, the machine \
+         may have run out of memory, or of disk space in --temp-dir"
     )
 }

@@ -6,6 +6,7 @@ mod delivery;
 mod feed_expectations;
 mod feeds;
 mod files;
+mod final_reads;
 mod leases;
 mod losses;
 mod monotonic_reads;
@@ -127,7 +128,7 @@ fn check_operations(
     findings: &mut Findings,
 ) {
     pages::check_pages(history, streams, relations, &mut findings.violations);
-    pages::check_read_back(history, streams, relations, findings);
+    final_reads::check_final_reads(history, streams, relations, findings);
     monotonic_reads::check_monotonic_reads(history, streams, relations, &mut findings.violations);
     blocks::check_hidden_post_lists(history, relations, &mut findings.violations);
     blocks::check_withheld_entries(history, streams, relations, &mut findings.violations);

@@ -1,16 +1,12 @@
-//! Checks that pages of messages and posts omit nothing, and that the final reads cover every
-//! acknowledged write.
+//! Checks that pages of messages and posts omit nothing.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::{ErrorCode, PostKey};
 
 use super::{AccountHistory, Relations, Streams};
-use crate::{
-    Call, Digest, Entry, Findings, Operation, Reply, StreamKey, ViolationKind, Violations,
-};
+use crate::{Call, Digest, Entry, Operation, Reply, StreamKey, ViolationKind, Violations};
 
 /// Returns the stream that `read` listed, and the ranges of sequence numbers that it would have
 /// returned if they existed. A gap between messages is not among them: it is always a violation.
@@ -125,51 +121,4 @@ fn find_lost_entry(
     imported.chain(overdue).find(|&sequence| {
         matches!(key, StreamKey::Conversation(_)) || stream.get_deletion_time(sequence).is_none()
     })
-}
-
-pub(super) fn check_read_back(
-    history: &AccountHistory,
-    streams: &Streams,
-    relations: &Relations,
-    findings: &mut Findings,
-) {
-    let operations = &history.operations;
-    let Some(start_index) = operations.iter().position(|it| it.call == Call::StartReadBack) else {
-        return;
-    };
-    let mut unverified = BTreeMap::new();
-    for write in &operations[..start_index] {
-        if let (Call::Append { stream, .. }, Reply::Appended { entry, .. }) =
-            (write.call, &write.reply)
-        {
-            unverified.insert((stream, entry.sequence), write);
-        }
-    }
-    let write_count = unverified.len();
-    // Feeds and events may be served from caches, so they do not prove that a write is stored.
-    for read in &operations[start_index..] {
-        if matches!(read.reply, Reply::Messages { .. } | Reply::Posts { .. }) {
-            read.visit_entries(|stream, entry| _ = unverified.remove(&(stream, entry.sequence)));
-        }
-    }
-    findings.statistics.read_back_write_count += (write_count - unverified.len()) as u64;
-    for ((stream, sequence), write) in unverified {
-        if streams.get(stream).get_deletion_time(sequence).is_none()
-            && relations.has_full_view(history.account, stream)
-        {
-            let description = format_args!("no final read returned #{sequence} of {stream}");
-            let mut reads = operations[start_index..].iter().rev();
-            let last_read = reads.find(|read| find_listed_stream(read.call) == Some(stream));
-            let operations = Vec::from_iter([write].into_iter().chain(last_read));
-            findings.violations.push(ViolationKind::UnverifiedWrite, &operations, description);
-        }
-    }
-}
-
-fn find_listed_stream(call: Call) -> Option<StreamKey> {
-    match call {
-        Call::ListMessages { conversation, .. } => Some(StreamKey::Conversation(conversation)),
-        Call::ListPosts { author, .. } => Some(StreamKey::Posts(author)),
-        _ => None,
-    }
 }

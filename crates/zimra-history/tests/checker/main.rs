@@ -7,6 +7,7 @@ mod conversations;
 mod delivery;
 mod feeds;
 mod files;
+mod final_reads;
 mod gaps;
 mod leases;
 mod translation;

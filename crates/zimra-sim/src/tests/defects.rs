@@ -95,6 +95,16 @@ fn dropping_outbox_entry_is_caught() {
 }
 
 #[test]
+fn mismatch_in_the_final_reads_leaves_no_write_unverified() {
+    zimra_social::defects::set_defect(Some(SocialDefect::DropOutboxEntry));
+    let has_text = |report: &Report, text| report.violations.iter().any(|it| it.contains(text));
+    let reports = simulate_seeds(MAX_SEED_COUNT, |_| {});
+    let reports = Vec::from_iter(reports.filter(|it| has_text(it, "last_sequence is")).take(5));
+    assert_eq!(reports.len(), 5);
+    reports.iter().for_each(|report| assert!(!has_text(report, "UnverifiedWrite"), "{report}"));
+}
+
+#[test]
 fn dropping_sender_view_is_caught() {
     zimra_social::defects::set_defect(Some(SocialDefect::DropSenderView));
     assert_caught(&[FaultKind::Kill], &["UnreadOwnWrite"]);

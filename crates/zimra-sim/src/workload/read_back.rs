@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use zimra_history::{Call, Reply};
 use zimra_protocol::api::{
     AccountRequest, ConversationRequest, ConversationState, Message, MessageRange, Operation,
@@ -28,23 +28,37 @@ struct AccountView {
     feed: Vec<Post>,
 }
 
+/// A mismatch is recorded, and the reads continue. Only a read that fails ends those of its account.
 pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     let sessions = simulation.workload.sessions.borrow().clone();
-    let views = try_join_all(sessions.iter().map(|session| session.read_account())).await?;
+    let views = join_all(sessions.iter().map(|session| session.read_account())).await;
     let files = simulation.workload.files.take().into_iter();
     join_all(files.zip(sessions.iter().cycle()).map(|(id, it)| it.read_file(id, u32::MAX))).await;
+    let views: Vec<_> = views.into_iter().collect::<Result<_, _>>()?;
     let views = BTreeMap::from_iter(views.iter().map(|it| (it.profile.account.account_id, it)));
     check_equal("the number of accounts", views.len(), sessions.len())?;
     for (account_id, view) in &views {
         let AccountView { profile, following, blocks, posts, feed, .. } = view;
         let followers = views.iter().filter(|(_, other)| other.following.contains(account_id));
         let followers = BTreeSet::from_iter(followers.map(|(account_id, _)| *account_id));
-        check_equal("the list of followers", &view.followers, &followers)?;
-        check_equal("follower_count", profile.follower_count as usize, followers.len())?;
-        check_equal("following_count", profile.following_count as usize, following.len())?;
-        check_equal("post_count", profile.post_count as usize, posts.len())?;
+        simulation.record_result(check_equal("the list of followers", &view.followers, &followers));
+        simulation.record_result(check_equal(
+            "follower_count",
+            profile.follower_count as usize,
+            followers.len(),
+        ));
+        simulation.record_result(check_equal(
+            "following_count",
+            profile.following_count as usize,
+            following.len(),
+        ));
+        simulation.record_result(check_equal(
+            "post_count",
+            profile.post_count as usize,
+            posts.len(),
+        ));
         let related = blocks.iter().find(|it| following.contains(it) || followers.contains(it));
-        check_equal("a follow between blocked accounts", related, None)?;
+        simulation.record_result(check_equal("a follow between blocked accounts", related, None));
         for post in feed {
             let author = views.get(&post.author.account_id);
             let original =
@@ -53,11 +67,16 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
             let get_version = |post: &Post| post.counts.map(|it| it.version);
             let is_lagging = original.is_some_and(|it| get_version(post) < get_version(it));
             let counts = original.filter(|_| is_lagging).map_or(post.counts, |it| it.counts);
-            check_equal("a post in a feed", Some(&Post { counts, ..post.clone() }), original)?;
+            simulation.record_result(check_equal(
+                "a post in a feed",
+                Some(&Post { counts, ..post.clone() }),
+                original,
+            ));
         }
     }
     let posts = Vec::from_iter(views.values().flat_map(|view| &view.posts));
-    try_join_all(sessions.iter().map(|session| session.check_engagement(&posts))).await?;
+    let results = join_all(sessions.iter().map(|session| session.check_engagement(&posts))).await;
+    results.into_iter().for_each(|result| simulation.record_result(result));
     Ok(())
 }
 
@@ -85,6 +104,7 @@ macro_rules! read_value {
 
 impl Session {
     async fn read_account(&self) -> Result<AccountView, String> {
+        let simulation = &self.device.simulation;
         for call in [Call::StartReadBack, Call::StartSettledReads] {
             self.record_operation(self.device.simulation.get_time(), call, Reply::Done);
         }
@@ -105,17 +125,19 @@ impl Session {
         rows.extend(read_value!(self, request, Response::Conversations(page) => page.items));
         if self.device.simulation.parameters.has_push {
             let request = zimra_protocol::api::AccountRequest::GetPushStatus;
-            self.check_pushes(read_value!(self, request, Response::Push(status) => status), &rows)?;
+            let status = read_value!(self, request, Response::Push(status) => status);
+            simulation.record_result(self.check_pushes(status, &rows));
         }
         for row in rows {
             let history = self.read_messages(row.conversation_id).await?;
-            check_equal(
+            let last_sequence = history.last().map_or(0, |it| it.sequence);
+            simulation.record_result(check_equal(
                 "last_sequence",
                 row.last_sequence,
-                history.last().map_or(0, |it| it.sequence),
-            )?;
+                last_sequence,
+            ));
             if self.device.simulation.parameters.has_rich_actions {
-                self.check_final_row(&row, &history)?;
+                simulation.record_result(self.check_final_row(&row, &history));
             }
         }
         let mut posts = Vec::new();
@@ -130,7 +152,8 @@ impl Session {
         let [posts, feed] = [posts, feed].map(|items| items.map_err(|error| error.to_string()));
         let request = AccountRequest::SearchAccounts { prefix: self.user.handle.clone(), limit: 1 };
         let found = read_value!(self, request, Response::Accounts(page) => page.items);
-        check_equal("a search", found.first().map(|it| it.account_id), Some(self.user.account_id))?;
+        let found = found.first().map(|it| it.account_id);
+        simulation.record_result(check_equal("a search", found, Some(self.user.account_id)));
         let request = AccountRequest::GetProfile { account_id: None };
         Ok(AccountView {
             profile: read_value!(self, request, Response::Profile(profile) => profile),
