@@ -209,6 +209,15 @@ mod tests {
     }
 
     #[test]
+    fn unavailable_cell_on_other_hosts_may_need_the_host_for_its_archive() {
+        let schedule = Schedule::new(ScheduleParameters { host_count: 4, ..Default::default() });
+        let name = GroupName::Cell(zimra_protocol::CellId(1));
+        let groups = vec![GroupStatus::from_missing_voters(name, &[])];
+        let status = ClusterStatus { unavailable: groups.clone(), groups, ..Default::default() };
+        assert_eq!(Drain::new(&schedule.unwrap(), 0, &status).list_dependents().len(), 1);
+    }
+
+    #[test]
     fn draining_voter_does_not_count_before_its_holder_suspects_it() {
         let parameters = ScheduleParameters { host_count: 5, ..Default::default() };
         let schedule = Schedule::new(parameters).unwrap();

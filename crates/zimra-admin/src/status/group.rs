@@ -271,6 +271,19 @@ mod tests {
     }
 
     #[test]
+    fn voters_with_empty_disks_are_listed_although_only_a_learner_has_a_log() {
+        let satellites = [0, 1, 2, 3].map(SatelliteId);
+        let mut reports = create_reports(&satellites, &[]);
+        for report in reports.values_mut().flatten() {
+            let replica = &mut report.replicas[0];
+            (replica.holder, replica.is_serving, replica.is_voter) = (None, false, false);
+            replica.voters.truncate(COPY_COUNT);
+            report.replicas.retain(|_| report.satellite == satellites[3]);
+        }
+        assert_eq!(summarize_reports(&reports).unreachable, satellites[..COPY_COUNT]);
+    }
+
+    #[test]
     fn current_learner_is_a_copy_while_its_promotion_is_in_flight() {
         let voters = [0, 1, 2, 3].map(SatelliteId);
         let cases = [(Some(voters[0]), 2, false), (None, 2, true), (Some(voters[0]), 1, true)];

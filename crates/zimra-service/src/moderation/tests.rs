@@ -219,3 +219,21 @@ fn export_has_likes_and_the_original_of_a_repost() {
     assert!(pages.iter().flat_map(|it| &it.likes).map(|it| it.post_id).eq([post_id]));
     assert!(pages.iter().flat_map(|it| &it.posts).map(|it| it.repost_of).eq([Some(post_id)]));
 }
+
+#[test]
+fn every_export_cursor_expires_in_a_restore() {
+    let clusters = [0, 1, 2]
+        .map(|generation| TestCluster::with_config(|it| it.restore_generation = generation));
+    let mut earlier_cursors = Vec::new();
+    for cluster in &clusters {
+        let [user, peer] = create_users(cluster);
+        user.send_text(user.create_conversation(&[peer], None).unwrap(), "hello").unwrap();
+        for &cursor in &earlier_cursors {
+            let result = user.execute(AccountRequest::Export { cursor: Some(cursor) });
+            assert_eq!(result.err(), Some(ErrorCode::CursorExpired), "{cursor:?}");
+        }
+        let pages = export_pages(user);
+        assert_eq!(pages.last().unwrap().messages.len(), 1);
+        earlier_cursors.extend(pages.iter().filter_map(|it| it.next_cursor));
+    }
+}

@@ -12,6 +12,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use zimra_admin::{AdminClient, BackupOptions, Cluster};
 
+use crate::abandoned_history::restore_host;
 use crate::harness::{
     DHAKA, Environment, LAGOS, SATELLITE_COUNT, Server, copy_directory, send_signal, wait_until,
 };
@@ -366,14 +367,32 @@ fn three_hosts_are_restored_from_a_backup_that_lacks_one() {
     environment.expect_error(&early_command, "host 127.0.0.1 does not answer");
     environment.expect_error("restore backup --data-dir restored-1", "pass --host");
     environment.expect_error("restore backup --hosts a,b", "the backup has 3 hosts");
-    let _hosts = [1, 2, 3].map(|number| {
-        environment.expect_success(&format!("restore backup {}", format_options(number)));
-        environment.start_server(&format!("up {}", format_options(number)))
-    });
+    let _hosts = [1, 2, 3].map(|number| restore_host(&environment, number));
     workload.check_restore(&environment, &before);
     // A second restore that skips the first host would keep the generation.
     let late_command = "restore backup --host 127.0.0.3 --data-dir again";
     environment.expect_error(late_command, "was already restored into the cluster");
+}
+
+#[test]
+fn backup_whose_first_host_is_retired_is_restored_from_the_second() {
+    let environment = &Environment::new();
+    initialize_cluster(environment, 4);
+    let [first, others @ ..] = start_healthy_hosts::<4>(environment);
+    let mut user = User::sign_up(&others[0], "ada");
+    user.post("/v1/posts", "post", json!({"text": "kept"}));
+    first.stop(Signal::KILL);
+    let status = environment.get_status("");
+    for it in status["satellites"].as_array().unwrap().iter().filter(|it| it["host"] == "127.0.0.1")
+    {
+        environment.expect_success(&format!("retire --satellite {}", it["id"]));
+    }
+    environment.expect_success("status --wait-healthy");
+    environment.expect_success("backup backup");
+    others.into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    let hosts = [2, 3, 4, 1].map(|number| restore_host(environment, number));
+    user.set_terminal(&hosts[0]);
+    assert_eq!(list_texts(&read_path(&user, "/v1/accounts/me/posts")), ["kept"]);
 }
 
 #[test]

@@ -176,3 +176,13 @@ fn faults_are_refused_without_emulation() {
     environment.expect_error("fault kill --satellite 0", "emulat");
     environment.expect_error("fault cutoff --satellite 0", "emulat");
 }
+
+#[test]
+fn power_loss_of_the_only_host_succeeds_although_no_satellite_remains_to_hear_of_it() {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("");
+    let host = environment.get_status("")["satellites"][0]["host"].take();
+    let host = host.as_str().unwrap();
+    environment.expect_success(&format!("fault power-loss --host {host} --duration-ms 600000"));
+    wait_until("no satellite runs", || environment.list_pids().is_empty());
+}

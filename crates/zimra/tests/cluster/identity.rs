@@ -1,6 +1,8 @@
 //! Hosts that do not belong in the cluster: other settings, another host's data, a replaced machine.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -85,6 +87,12 @@ fn host_with_another_id_key_does_not_start() {
     environment.expect_error(command, "another `ZIMRA ID KEY` than");
     fs::remove_dir_all(environment.get_path("host-1/satellites")).unwrap();
     environment.expect_error(command, "another `ZIMRA ID KEY` than host 127.0.0.");
+    let mut node = environment.build_command("node --satellite 0 --data-dir host-1");
+    let mut node = node.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let has_started = node.stdout.as_mut().unwrap().read(&mut [0]).unwrap() > 0;
+    node.kill().unwrap();
+    let message = String::from_utf8(node.wait_with_output().unwrap().stderr).unwrap();
+    assert!(!has_started && message.contains("another `ZIMRA ID KEY` than host"), "{message}");
 }
 
 #[test]

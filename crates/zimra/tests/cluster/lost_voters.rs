@@ -96,6 +96,19 @@ fn status_names_the_lost_voters_of_a_cell_after_the_schedule_has_moved_on() {
     assert_eq!((&cell["state"], &cell["unreachable"]), (&json!("unavailable"), &sort_ids(&lost)));
 }
 
+#[test]
+fn recovery_of_all_groups_fails_for_a_cell_that_waits_for_one_voter() {
+    let environment = &Environment::new();
+    let (_server, _, _) = start_cluster(environment);
+    let voters = list_replica_ids(&environment.get_lagos_status());
+    kill_satellites(environment, &voters, UNLIMITED_MS);
+    kill_satellites(environment, &voters[1..], 1);
+    wait_until("two voters run again", || {
+        environment.get_lagos_status()["unreachable"] == json!(voters[..1])
+    });
+    environment.expect_error("recover --all --accept-data-loss --timeout 3", "still unavailable");
+}
+
 /// Cells that share a satellite with the directory keep a newer log, but they cannot all share one.
 #[test]
 fn status_says_that_a_cell_is_rolled_back_until_its_recovery() {
@@ -137,6 +150,7 @@ fn status_says_that_a_cell_is_rolled_back_until_its_recovery() {
         let output = String::from_utf8(environment.run_command(&arguments).stdout).unwrap();
         assert!(output.contains("rolled back: "), "{output}");
     }
+    environment.expect_error("recover --all --accept-data-loss --timeout 5", "is rolled back");
     environment.expect_success(&format!("recover --cell {cell} --accept-data-loss"));
     let status = environment.get_status(&format!("--cell {cell}"));
     assert_eq!((&status["state"], &status["is_rolled_back"]), (&json!("available"), &json!(false)));

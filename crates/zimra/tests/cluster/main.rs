@@ -1,5 +1,6 @@
 //! Tests of real clusters of processes, through their public interfaces only.
 
+mod abandoned_history;
 mod accounts;
 mod archive;
 mod authorization;

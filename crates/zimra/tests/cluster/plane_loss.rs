@@ -99,6 +99,26 @@ fn recovery_of_a_plane_leaves_the_cell_of_another_stopped_plane_alone() {
 }
 
 #[test]
+fn recovery_from_a_killed_holder_keeps_the_number_of_its_last_message() {
+    let Fixture { server: _server, user, mut conversation, environment, .. } = Fixture::new();
+    let cell = environment.get_lagos_status();
+    let (holder, replicas) = (&cell["owner"], list_replica_ids(&cell));
+    conversation.send_message(&user);
+    for replica in [holder].into_iter().chain(cell["replicas"].as_array().unwrap()) {
+        send_signal(replica["pid"].as_u64().unwrap(), Signal::STOP);
+    }
+    kill_satellites(&environment, &replicas, UNLIMITED_MS);
+    kill_satellites(&environment, &[cell["standby"]["satellite"].clone()], UNLIMITED_MS);
+    kill_satellites(&environment, &[holder["id"].clone()], 1);
+    wait_until("the holder runs again", || {
+        environment.get_status("")["satellites"][holder["id"].as_u64().unwrap() as usize]["pid"]
+            .is_u64()
+    });
+    environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+    conversation.check_history(&user);
+}
+
+#[test]
 fn cluster_is_unhealthy_until_a_cut_off_standby_is_replaced() {
     let fixture = Fixture::new();
     let (environment, standby) = (&fixture.environment, fixture.get_standby());

@@ -9,6 +9,7 @@ use zimra_config::ClusterConfig;
 use crate::harness::{Environment, Server, copy_directory, is_running, send_signal, wait_until};
 use crate::http::{Conversation, User, resume_cluster};
 use crate::maintenance::{create_three_host_cluster, start_healthy_hosts, start_host};
+use crate::operator_faults::{UNLIMITED_MS, kill_satellites, list_replica_ids};
 
 /// A cluster without handoffs, with one conversation in Lagos.
 struct Fixture {
@@ -102,6 +103,27 @@ fn retirement_is_refused_while_the_satellite_may_have_the_only_copy_and_then_end
     conversation.send_message_with_retries(&user);
     conversation.check_history(&user);
     wait_until_healthy(&environment, json!([lost]));
+}
+
+#[test]
+fn no_satellite_is_retired_while_a_stopped_cell_may_have_its_archive_there() {
+    let environment = &Environment::new();
+    environment.extend_profile("archive_shard_count = 1");
+    environment.extend_profile("archive_tail_age_s = 1");
+    let server = environment.start_cluster("--time-scale 0.001");
+    let [user, member] = ["ada", "rafi"].map(|handle| User::sign_up(&server, handle));
+    Conversation::create(&user, &member).send_message(&user);
+    environment.expect_success("status --wait-healthy");
+    let cell = environment.get_lagos_status();
+    let mut stopped = list_replica_ids(&cell);
+    kill_satellites(environment, &stopped, UNLIMITED_MS);
+    stopped.push(cell["standby"]["satellite"].clone());
+    let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
+    let holders = config.build_schedule().unwrap().get_archive_satellites(0);
+    let holder = holders.into_iter().find(|it| !stopped.contains(&json!(it))).unwrap();
+    let command = format!("retire --satellite {holder} --timeout 20");
+    environment.expect_error(&command, "the archive holders of cell");
+    assert_eq!(environment.get_status("")["retired"], json!([]));
 }
 
 /// The outdated holder has not restarted, so it still reports its store as compared with the others.

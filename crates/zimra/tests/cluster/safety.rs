@@ -106,3 +106,24 @@ fn operator_acts_on_reports_and_every_act_is_logged() {
     ];
     assert_eq!(Vec::from_iter(log.iter().map(|it| &it["act"])), expected);
 }
+
+#[test]
+fn moderation_needs_no_particular_satellite() {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("");
+    for id in 0..5 {
+        environment.expect_success(&format!("fault kill --satellite {id} --duration-ms 600000"));
+    }
+    environment.expect_success("reports list");
+}
+
+#[test]
+fn export_ends_quietly_when_its_reader_closes_the_pipe() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    User::sign_up(&server, "ada");
+    let (_, writer) = std::io::pipe().unwrap();
+    let output = environment.build_command("export-account ada").stdout(writer).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    assert!(!output.status.success(), "an incomplete export is no success");
+}

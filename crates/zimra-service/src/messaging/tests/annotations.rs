@@ -13,18 +13,22 @@ use super::*;
 use crate::testing::user::{LIMA, PASSWORD};
 
 /// Long enough for every record to move to the archive.
-const ARCHIVE_TIME: Duration = Duration::from_secs(300);
+pub(super) const ARCHIVE_TIME: Duration = Duration::from_secs(300);
 
 /// Returns a cluster that archives a record long before [`MAX_EDIT_AGE`].
-fn create_archiving_cluster() -> TestCluster {
+pub(super) fn create_archiving_cluster() -> TestCluster {
     create_cluster_with(|config| config.archive_tail_age_s = 5)
 }
 
-fn build_edit(conversation_id: ConversationId, sequence: u64, text: &str) -> ConversationRequest {
+pub(super) fn build_edit(
+    conversation_id: ConversationId,
+    sequence: u64,
+    text: &str,
+) -> ConversationRequest {
     ConversationRequest::EditMessage { conversation_id, sequence, text: text.into() }
 }
 
-fn build_reaction(
+pub(super) fn build_reaction(
     conversation_id: ConversationId,
     sequence: u64,
     emoji: &str,
@@ -43,12 +47,12 @@ fn describe_message(message: &Message) -> String {
     details.reactions.iter().fold(text, |text, it| text + &it.emoji)
 }
 
-fn describe_record(user: TestUser, id: ConversationId, sequence: u64) -> String {
+pub(super) fn describe_record(user: TestUser, id: ConversationId, sequence: u64) -> String {
     describe_message(&user.list_page(id, MessageRange::Before(sequence + 1), 1).unwrap().0[0])
 }
 
 /// Returns the last message, `last_sequence` and `unread_count` of the newest row.
-fn describe_row(user: TestUser) -> (String, u64, u64) {
+pub(super) fn describe_row(user: TestUser) -> (String, u64, u64) {
     let row = &user.list_conversations(SyncPosition::Newest, 1).items[0];
     (describe_message(row.last_message.as_ref().unwrap()), row.last_sequence, row.unread_count)
 }

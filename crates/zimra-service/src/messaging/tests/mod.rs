@@ -9,6 +9,7 @@ mod deletions;
 mod events;
 mod exact_counts;
 mod finality;
+mod gap_distances;
 mod group_admins;
 mod groups;
 mod harassment;

@@ -318,3 +318,31 @@ fn member_whose_addition_was_lost_has_no_unread_messages_from_before_the_next() 
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(newcomer.get_conversation(group_id).unwrap().unread_count, 1);
 }
+
+#[test]
+fn stream_reports_a_join_after_a_recovery_only_for_a_member_that_had_left() {
+    for has_left in [false, true] {
+        let cluster = create_cluster();
+        let (near, far, _) = create_far_pair(&cluster);
+        let conversation_id = near.create_conversation(&[far], Some("Group")).unwrap();
+        near.send_text(conversation_id, "before").unwrap();
+        if has_left {
+            let request = ConversationRequest::RemoveMember { conversation_id, account_id: far.id };
+            near.execute(request).unwrap();
+        }
+        cluster.advance_time(DELIVERY_TIME);
+        cluster.prepare_forced_recovery(near.key.cell)();
+        cluster.advance_time(DELIVERY_TIME);
+        let stream = far.subscribe(None);
+        if has_left {
+            let request =
+                ConversationRequest::AddMember { conversation_id, account_id: far.id, role: None };
+            near.execute(request).unwrap();
+        }
+        near.send_text(conversation_id, "after").unwrap();
+        cluster.advance_time(DELIVERY_TIME);
+        let join = EventBody::Conversation { conversation_id, deleted_sequence: None };
+        let join_count = stream.take_events().iter().filter(|it| it.body == join).count();
+        assert_eq!(join_count, usize::from(has_left));
+    }
+}

@@ -132,3 +132,71 @@ fn cursor_of_a_reply_list_skips_no_reply_that_takes_a_lost_position() {
     assert_eq!(load_cursor(cursor), Err(ErrorCode::CursorExpired));
     assert_eq!(load_replies(bob, post_id), ["a", "b", "c", "d"]);
 }
+
+#[test]
+fn new_notifications_get_new_numbers_and_the_gap_is_neither_listed_nor_unread() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_id = create_post(alice, "post");
+    let send_replies = |count| {
+        (0..count).for_each(|_| drop(create_reply(bob, "reply", Some(post_id)).unwrap()));
+        wait_for_delivery(&cluster);
+    };
+    let load_notifications = |cursor| {
+        let page = PageQuery { cursor, limit: 2 };
+        match alice.execute(PostRequest::ListNotifications { page }) {
+            Ok(Response::Notifications(page)) => *page,
+            result => panic!("expected notifications, got {result:?}"),
+        }
+    };
+    send_replies(2);
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    send_replies(2);
+    let lost_sequence = load_notifications(None).last_sequence;
+    recover_cell();
+    send_replies(3);
+
+    for _ in ["in the cell", "in the archive"] {
+        let mut pages = vec![load_notifications(None)];
+        while let Some(cursor) = pages.last().unwrap().next_cursor {
+            pages.push(load_notifications(Some(cursor)));
+        }
+        let sequences =
+            pages.iter().map(|it| Vec::from_iter(it.items.iter().map(|it| it.sequence)));
+        assert_eq!(
+            Vec::from_iter(sequences),
+            [vec![1_000_000_003, 1_000_000_002], vec![1_000_000_001, 2], vec![1]]
+        );
+        assert_eq!(pages[0].unread_count, 5);
+        (0..2).for_each(|_| wait_for_archiving(&cluster));
+    }
+    alice.execute(PostRequest::MarkNotificationsRead { sequence: lost_sequence }).unwrap();
+    assert_eq!(load_notifications(None).unread_count, 3);
+}
+
+#[test]
+fn cursor_of_the_likes_expires_in_a_recovery() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_ids = create_posts(bob, 0..3);
+    let like_posts = || {
+        for &post_id in &post_ids {
+            alice.execute(PostRequest::SetLiked { post_id, is_liked: true }).unwrap();
+        }
+    };
+    let load_next_cursor = |cursor| {
+        let page = PageQuery { cursor, limit: 1 };
+        alice.execute(PostRequest::ListLikes { page }).map(|response| match response {
+            Response::Likes(page) => page.next_cursor,
+            _ => panic!("expected likes, got {response:?}"),
+        })
+    };
+    let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
+    like_posts();
+    let lost_cursor = load_next_cursor(None).unwrap();
+    recover_cell();
+    like_posts();
+    assert_eq!(load_next_cursor(lost_cursor), Err(ErrorCode::CursorExpired));
+    let last_cursor = load_next_cursor(None).and_then(load_next_cursor).and_then(load_next_cursor);
+    assert_eq!(last_cursor, Ok(None));
+}
