@@ -122,7 +122,8 @@ impl<'a> Drain<'a> {
         let groups = self.status.groups.iter().filter(|group| self.is_needed_by_group(group));
         let shards = self.status.archive_shards.iter().filter(|it| self.is_needed_by_archive(it));
         let shard_names = shards.map(|shard| format!("archive shard {}", shard.archive_shard));
-        groups.map(|group| group.name.to_string()).chain(shard_names).collect()
+        let unknown = self.status.list_unknown_archives().map(|(_, name)| name);
+        groups.map(|group| group.name.to_string()).chain(shard_names).chain(unknown).collect()
     }
 
     fn is_needed_by_group(&self, group: &GroupStatus) -> bool {

@@ -219,7 +219,7 @@ impl AdminClient {
             FaultKind::Destroy => {
                 injection.control_process(ProcessCommand::Destroy).await?;
                 let vacancy = Injection { duration: MAX_VACANCY_DURATION, ..injection };
-                vacancy.announce_outage(Fault::RouterDown(satellite)).await
+                vacancy.announce_exit().await
             }
             FaultKind::OldDisk { age_ms } => {
                 injection.control_process(ProcessCommand::SaveDisk).await?;
@@ -271,7 +271,13 @@ struct Injection<'a> {
 impl Injection<'_> {
     async fn kill_process(&self, damage: Option<DiskDamage>) -> Result<()> {
         self.control_process(ProcessCommand::Kill { downtime: self.duration, damage }).await?;
-        self.announce_outage(Fault::RouterDown(self.satellite)).await
+        self.announce_exit().await
+    }
+
+    /// Succeeds even if no satellite remains to hear of it.
+    async fn announce_exit(&self) -> Result<()> {
+        _ = self.announce_outage(Fault::RouterDown(self.satellite)).await;
+        Ok(())
     }
 
     async fn limit_cpu(&self, limit: CpuLimit, is_host_wide: bool) -> Result<()> {
@@ -296,7 +302,7 @@ impl Injection<'_> {
         match self.client.send_request(self.satellite, request, INJECTION_TIMEOUT).await {
             Err(error) if error.code != ErrorCode::OutcomeUnknown => Err(error.into()),
             // The process may exit before it replies.
-            _ => self.announce_outage(Fault::RouterDown(self.satellite)).await,
+            _ => self.announce_exit().await,
         }
     }
 

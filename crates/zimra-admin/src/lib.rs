@@ -18,6 +18,7 @@ mod moderation;
 mod plane_recovery;
 mod recovery;
 mod restore_detection;
+mod restore_generation;
 mod retirement;
 mod satellite_data;
 mod slots;
@@ -31,7 +32,7 @@ pub use cluster::Cluster;
 pub use fault::{CutoffDirection, FaultKind, FaultStore, FaultTarget};
 pub use launcher::{Launcher, list_pids, raise_descriptor_limit};
 pub use moderation::{CellListing, Moderator};
-pub use recovery::RecoveryOptions;
+pub use recovery::{RecoveryOptions, RecoveryResults};
 pub use status::{
     ArchiveShardStatus, CellState, CellStatus, ClusterStatus, GroupName, GroupStatus,
     SatelliteFault, SatelliteStatus, Standby, serialize_cell,

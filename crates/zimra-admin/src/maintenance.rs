@@ -4,9 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use tokio::time::{self, Instant};
-use zimra_config::ClusterConfig;
-use zimra_protocol::STRICT_GENERATION_FLAG;
 
+use crate::restore_generation::select_marked_generation;
 use crate::{AdminClient, Cluster, ClusterStatus};
 
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,15 +52,9 @@ impl AdminClient {
             bail!("satellite {satellite} is running: stop every host first");
         }
         let mut config = (*self.cluster.config).clone();
-        config.restore_generation = select_restore_generation(&config)?;
+        config.restore_generation = select_marked_generation(&config)?;
         self.cluster.update_config(config)
     }
-}
-
-/// Returns the `restore_generation` for data that was written with `config`.
-pub(crate) fn select_restore_generation(config: &ClusterConfig) -> Result<u64> {
-    let previous = config.restore_generation & !STRICT_GENERATION_FLAG;
-    Ok(select_next_generation(previous)? | STRICT_GENERATION_FLAG)
 }
 
 /// Returns the time, because a counter would repeat a generation after a restore of `cluster.toml`.

@@ -2,6 +2,8 @@
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use zimra_config::get_mismatch_advice;
 use zimra_protocol::CellId;
 use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::{AdminRequest, AdminResponse, CoreRequest, ReplicaFilter};
@@ -9,11 +11,10 @@ use zimra_protocol::moderation::{ModerationRequest, ModerationResponse};
 
 use crate::AdminClient;
 use crate::maintenance::REQUEST_TIMEOUT;
-use crate::status::is_retired;
 
 /// The number of satellites that are asked to route a request before it fails.
 const ROUTING_ATTEMPT_COUNT: usize = 5;
-/// They are the first of this many slots that are not retired.
+/// The number of satellites that are asked for their status at once, until one answers.
 const ROUTING_CANDIDATE_COUNT: usize = 32;
 const CONCURRENT_CELL_COUNT: usize = 128;
 
@@ -32,15 +33,32 @@ pub struct CellListing<T> {
 }
 
 impl<'a> Moderator<'a> {
-    /// Selects the satellites that route the requests of `admin`.
-    pub async fn new(admin: &'a AdminClient) -> Self {
-        let mut routers = admin.list_satellites();
-        routers.truncate(ROUTING_CANDIDATE_COUNT);
-        let reports = admin.fetch_reports(routers.clone(), ReplicaFilter::None).await;
-        routers.retain(|satellite| !is_retired(&reports[satellite]));
-        // Satellites with consecutive ids are on different hosts.
-        routers.truncate(ROUTING_ATTEMPT_COUNT);
-        Self { admin, routers }
+    /// Selects the satellites that route the requests of `admin`, among those that answer with this
+    /// machine's settings. Any other may belong to a history that a restore has abandoned.
+    pub async fn new(admin: &'a AdminClient) -> Result<Self> {
+        let (mut satellites, mut cause) = (admin.list_satellites(), None);
+        satellites.shuffle(&mut rand::rng());
+        for candidates in satellites.chunks(ROUTING_CANDIDATE_COUNT) {
+            let reports = admin.fetch_reports(candidates.into(), ReplicaFilter::None).await;
+            let mut routers = Vec::new();
+            for satellite in candidates {
+                let report = reports[satellite].as_ref();
+                match report.map(|it| admin.settings.find_peer_mismatch(&it.setting_hashes)) {
+                    Ok(None) => routers.push(*satellite),
+                    Ok(Some(name)) => {
+                        let advice = get_mismatch_advice(name);
+                        cause =
+                            Some(format!("satellite {satellite} has another `{name}`: {advice}"));
+                    }
+                    Err(error) => _ = cause.get_or_insert_with(|| error.detail.to_string()),
+                }
+            }
+            if !routers.is_empty() {
+                routers.truncate(ROUTING_ATTEMPT_COUNT);
+                return Ok(Self { admin, routers });
+            }
+        }
+        bail!("no satellite answers with this machine's settings ({})", cause.unwrap_or_default())
     }
 
     /// Repeats `request` through the next satellite after a retry signal.

@@ -3,14 +3,16 @@
 //! The plane's satellites are retired first. No holder, election or archive partition then waits for
 //! them, and they cannot return with a second history.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, anyhow, bail, ensure};
+use tokio::time::Instant;
 use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::ReplicaFilter;
 
 use crate::status::QUORUM_SIZE;
-use crate::{AdminClient, GroupName, GroupStatus, RecoveryOptions};
+use crate::{AdminClient, ClusterStatus, GroupName, GroupStatus, RecoveryOptions, RecoveryResults};
 
 /// A group that is changing its voters may lose two of them, and still elect a holder in this time.
 const ELECTION_WAIT: Duration = Duration::from_secs(2);
@@ -43,32 +45,84 @@ impl AdminClient {
         Ok(lost)
     }
 
-    /// Recovers each unavailable group that has lost two voters, of which `is_lost` accepts at least one.
-    /// Returns their names.
+    /// Recovers each unavailable group that has lost two voters, or with `lost` each that had a voter on
+    /// one of those satellites. The result has an error for every such group that then cannot commit,
+    /// whether or not it has lost two voters.
     pub async fn recover_lost_groups(
         &self,
-        is_lost: impl Fn(&SatelliteId) -> bool,
+        lost: Option<&[SatelliteId]>,
         options: RecoveryOptions,
-    ) -> Result<Vec<GroupName>> {
-        let is_stopped = |group: &GroupStatus| {
-            // A cell has a single voter just after a recovery.
-            let has_no_quorum = group.unreachable.len() >= QUORUM_SIZE
-                || group.standby.is_some() && group.unreachable == group.voters;
-            (has_no_quorum && group.unreachable.iter().any(&is_lost))
-                // An interrupted command has left it in mid-recovery.
-                || group.voters.len() < QUORUM_SIZE && self.has_unfinished_recovery(group.name)
-        };
-        let mut recovered = Vec::new();
-        let mut status = self.wait_for_status(ELECTION_WAIT, |it| it.unavailable.is_empty()).await;
-        // Only its directory shard may know of a cell.
-        for selects_cells in [false, true] {
-            if !recovered.is_empty() {
-                status = self.get_cluster_status().await;
+    ) -> RecoveryResults {
+        let (deadline, mut results) = (Instant::now() + options.timeout, RecoveryResults::new());
+        let mut earlier = self.get_cluster_status().await;
+        loop {
+            let is_done = |status: &_| list_pending(status, lost, &results).next().is_none();
+            let status = self.wait_for_status(ELECTION_WAIT, is_done).await;
+            let pending = Vec::from_iter(list_pending(&status, lost, &results));
+            // A group that has only just lost its holder gets the next wait for its election.
+            let was_pending =
+                BTreeSet::from_iter(list_pending(&earlier, lost, &results).map(|it| it.name));
+            let stopped = pending
+                .iter()
+                .filter(|it| self.needs_recovery(it) && !results.contains_key(&it.name));
+            let (due, later): (Vec<_>, Vec<_>) =
+                stopped.map(|it| it.name).partition(|name| was_pending.contains(name));
+            // Only its directory shard may know of a cell.
+            let (cells, shards): (Vec<_>, Vec<_>) =
+                due.into_iter().partition(|name| matches!(name, GroupName::Cell(_)));
+            let names = if shards.is_empty() { cells } else { shards };
+            let is_late = Instant::now() >= deadline;
+            if !names.is_empty() {
+                let new_results = self.force_recovery(&names, options).await;
+                let has_progress = !new_results.is_empty();
+                results.extend(new_results);
+                if has_progress || !is_late {
+                    earlier = status;
+                    continue;
+                }
             }
-            let names = status.unavailable.iter().filter(|it| is_stopped(it)).map(|it| it.name);
-            let names = names.filter(|name| matches!(name, GroupName::Cell(_)) == selects_cells);
-            recovered.extend(self.force_recovery(&Vec::from_iter(names), options).await?);
+            if later.is_empty() && (is_late || pending.iter().all(|it| it.is_rolled_back)) {
+                results.extend(pending.iter().map(|it| (it.name, Err(describe_obstacle(it)))));
+                return results;
+            }
+            earlier = status;
         }
-        Ok(recovered)
     }
+
+    fn needs_recovery(&self, group: &GroupStatus) -> bool {
+        // A cell has a single voter just after a recovery.
+        let has_no_quorum =
+            group.unreachable.len() >= QUORUM_SIZE || group.unreachable == group.voters;
+        // An interrupted command has left it in mid-recovery.
+        let is_unfinished =
+            group.voters.len() < QUORUM_SIZE && self.has_unfinished_recovery(group.name);
+        !group.is_available() && (has_no_quorum || is_unfinished)
+    }
+}
+
+/// Lists the groups that cannot commit, except those with an error in `results`. With `lost`, it lists
+/// only those with a voter on these satellites, or in mid-recovery.
+fn list_pending<'a>(
+    status: &'a ClusterStatus,
+    lost: Option<&[SatelliteId]>,
+    results: &RecoveryResults,
+) -> impl Iterator<Item = &'a GroupStatus> {
+    status.groups.iter().filter(move |group| {
+        // A holder that has lost its followers serves for a moment.
+        let is_stopped = !group.is_available() || group.unreachable.len() >= QUORUM_SIZE;
+        let is_selected = lost.is_none_or(|lost| {
+            group.voters.len() < QUORUM_SIZE
+                || group.voters.iter().chain(&group.unreachable).any(|it| lost.contains(it))
+        });
+        is_stopped && is_selected && !results.get(&group.name).is_some_and(Result::is_err)
+    })
+}
+
+fn describe_obstacle(group: &GroupStatus) -> Error {
+    let state = if group.is_rolled_back { "rolled back" } else { "still unavailable" };
+    anyhow!(
+        "{} is {state}: start or retire the satellites that `zimra status` lists for it, or recover \
+         it by --cell or --directory-shard",
+        group.name
+    )
 }

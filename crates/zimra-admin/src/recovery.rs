@@ -48,6 +48,9 @@ pub struct RecoveryOptions {
     pub creates_empty_cells: bool,
 }
 
+/// By group, whether it can commit again, or why not.
+pub type RecoveryResults = BTreeMap<GroupName, Result<()>>;
+
 /// The satellite from whose log a group continues.
 struct Source {
     satellite: SatelliteId,
@@ -58,16 +61,13 @@ struct Source {
 
 impl AdminClient {
     /// Recovers those of `names` that are unavailable, each from its newest reachable replica or standby
-    /// copy, which loses the writes that only the others have. It returns them once all can commit again.
-    /// A group that cannot be recovered holds back no other.
+    /// copy, which loses the writes that only the others have. It returns the result of each, which is
+    /// `Ok` once it can commit again. A group that cannot be recovered holds back no other.
     pub async fn force_recovery(
         &self,
         names: &[GroupName],
         options: RecoveryOptions,
-    ) -> Result<Vec<GroupName>> {
-        if names.is_empty() {
-            return Ok(Vec::new());
-        }
+    ) -> RecoveryResults {
         let deadline = Instant::now() + options.timeout;
         let (status, reports) = self.fetch_status_and_reports().await;
         let is_available = |status: &ClusterStatus, name: GroupName| {
@@ -115,14 +115,7 @@ impl AdminClient {
                 errors.insert(name, error);
             }
         }
-        let (error_count, count) = (errors.len(), names.len());
-        match errors.into_values().next() {
-            None => Ok(names),
-            Some(error) if count == 1 => Err(error),
-            Some(error) => {
-                Err(error.context(format!("{error_count} of {count} groups are not recovered")))
-            }
-        }
+        names.into_iter().map(|name| (name, errors.remove(&name).map_or(Ok(()), Err))).collect()
     }
 
     /// Gives a satellite the newest state of `name`, and returns it with the request that recovers the group.

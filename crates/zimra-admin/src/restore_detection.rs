@@ -1,7 +1,8 @@
 //! Refuses a data directory that was restored from a copy without `zimra mark-restored`.
 //!
 //! Every start writes a new file that names its own birth time, which no copy preserves. A file
-//! system snapshot does preserve it, and is not detected.
+//! system snapshot does preserve it, and is not detected. The birth time also reveals data that has run
+//! after the cluster left its generation.
 
 use std::fs::{File, Metadata};
 use std::io::{ErrorKind, Read, Write};
@@ -15,6 +16,7 @@ use zimra_protocol::hash::hash_value;
 
 use crate::Cluster;
 use crate::cluster::replace_file;
+use crate::restore_generation::{create_abandoned_error, get_selection_time};
 use crate::status::QUORUM_SIZE;
 
 const RECORD_FILE_NAME: &str = "last-start.json";
@@ -54,22 +56,38 @@ impl StartRecord {
     /// Returns whether the record's file, which has `metadata`, is a copy that `restore_generation`
     /// does not account for. A generation from before the copy belongs to an earlier restore.
     fn is_unmarked_copy(&self, metadata: &Metadata, restore_generation: u64) -> bool {
-        let mark_time = Duration::from_millis(restore_generation & !STRICT_GENERATION_FLAG);
+        let mark_time = get_selection_time(restore_generation);
         let is_marked = restore_generation > self.restore_generation
             && get_birth_time(metadata).is_none_or(|time| time <= mark_time + MAX_CLOCK_OFFSET);
         self.file_identity != get_file_identity(metadata) && !is_marked
+    }
+
+    /// Returns whether the recorded start was in an earlier generation than `restore_generation`, and
+    /// after its selection. The data is then not the restored one.
+    fn is_abandoned(&self, metadata: &Metadata, restore_generation: u64) -> bool {
+        let mark_time = get_selection_time(restore_generation);
+        self.restore_generation < restore_generation
+            && restore_generation & STRICT_GENERATION_FLAG != 0
+            && self.file_identity == get_file_identity(metadata)
+            && get_birth_time(metadata).is_some_and(|time| time > mark_time + MAX_CLOCK_OFFSET)
     }
 }
 
 impl Cluster {
     /// Fails if the data of the host with index `host` is a copy, unless `mark-restored` has run since,
-    /// or the cluster runs without this host, which then catches up. Otherwise it records this start.
+    /// or the cluster runs without this host, which then catches up. It also fails if that data has
+    /// missed a restore. Otherwise it records this start.
     pub async fn check_restore(&self, host: usize) -> Result<()> {
         let directory = self.directory.get_satellites_directory();
         let (path, generation) = (directory.join(RECORD_FILE_NAME), self.config.restore_generation);
-        if let Some((record, metadata)) = StartRecord::load(&path)?
-            && record.is_unmarked_copy(&metadata, generation)
+        let start = StartRecord::load(&path)?;
+        if start
+            .as_ref()
+            .is_some_and(|(record, metadata)| record.is_abandoned(metadata, generation))
         {
+            return Err(create_abandoned_error(&directory));
+        }
+        if start.is_some_and(|(record, metadata)| record.is_unmarked_copy(&metadata, generation)) {
             // One running host is no proof, because it may have started on an empty disk.
             let required_count = (self.config.hosts.len() - 1).clamp(1, QUORUM_SIZE);
             let results = self.probe_other_hosts(host).await?;

@@ -187,7 +187,14 @@ impl Retirement<'_> {
                     && group.voters.contains(&self.satellite)
                     && self.reports[&self.satellite].is_ok()
         };
-        groups.next().or_else(|| shards.next()).or_else(|| {
+        // The retirement of a lost satellite can be what lets a group continue. `check_group` then
+        // requires two voters with its log, which name its archive holders.
+        let is_unchecked = |group: &GroupStatus| {
+            self.reports[&self.satellite].is_ok() && !group.voters.contains(&self.satellite)
+        };
+        let unknown = self.status.list_unknown_archives().filter(|it| is_unchecked(it.0));
+        let mut unknown = unknown.map(|(_, name)| format!("it may have the only copy of {name}"));
+        groups.next().or_else(|| shards.next()).or_else(|| unknown.next()).or_else(|| {
             let group = self.status.groups.iter().find(is_moving)?;
             Some(format!("{} has not moved off it", group.name))
         })

@@ -15,6 +15,7 @@ use zimra_transport::{Refusal, Role, TransportError};
 
 use crate::cluster::write_atomically;
 use crate::fixed_keys::FixedKeys;
+use crate::restore_generation::{create_abandoned_error, is_backup_generation};
 use crate::slots::fetch_first_table;
 use crate::{Cluster, Launcher};
 
@@ -116,16 +117,20 @@ impl SettingsRecord {
 
 impl Cluster {
     /// Fails if the satellites' data belongs to another host than the one with index `host`, or was
-    /// written with other fixed keys, another id key or a newer `restore_generation`. Otherwise it
-    /// records the current values.
+    /// written with other fixed keys, another id key or a newer `restore_generation`, or before a
+    /// `zimra restore`. Otherwise it records the current values.
     pub fn check_satellite_data(&self, host: usize) -> Result<()> {
         let directory = self.directory.get_satellites_directory();
-        let path = directory.join(RECORD_FILE_NAME);
+        let path = self.get_record_path();
         let id_key = self.load_credential(Role::Host)?.get_id_key();
         let current = SettingsRecord::new(&self.config, id_key);
         let recorded = SettingsRecord::load(&path)?;
         if let Some(recorded) = &recorded {
             recorded.check_successor(&current, &path)?;
+            let generation = current.restore_generation;
+            if recorded.restore_generation < generation && is_backup_generation(generation) {
+                return Err(create_abandoned_error(&directory));
+            }
         }
         self.check_data_owner(host)?;
         if recorded.is_some_and(|recorded| recorded == current) {
@@ -176,14 +181,19 @@ impl Cluster {
         Ok(())
     }
 
+    fn get_record_path(&self) -> PathBuf {
+        self.directory.get_satellites_directory().join(RECORD_FILE_NAME)
+    }
+
     fn get_preload_marker_path(&self) -> PathBuf {
         self.directory.get_satellites_directory().join(PRELOAD_MARKER_FILE_NAME)
     }
 
-    /// Before the first start of the host with index `host`, when no record can reveal a wrong value,
+    /// While the host with index `host` has no data, or no record that can reveal a wrong value,
     /// fails if a running host has another id key, or if all running hosts have another fixed key.
     pub async fn check_new_host(&self, host: usize) -> Result<()> {
-        if self.has_host_data(host) {
+        let record = SettingsRecord::load(&self.get_record_path())?;
+        if self.has_host_data(host) && record.is_some_and(|it| it.id_key_hash.is_some()) {
             return Ok(());
         }
         let results = self.probe_other_hosts(host).await?;

@@ -98,7 +98,11 @@ pub fn get_mismatch_advice(name: &str) -> &'static str {
         ID_KEY_NAME => {
             "every host.pem and admin.pem needs the section that the cluster was created with"
         }
-        "restore_generation" | "hosts" | "host_generations" => {
+        "restore_generation" => {
+            "every machine needs the cluster.toml that `zimra restore` or `mark-restored` wrote last; \
+             on a host whose data was not restored, first delete the directory `satellites`"
+        }
+        "hosts" | "host_generations" => {
             "restart every host with the cluster.toml that `zimra init`, `replace` or \
              `mark-restored` wrote last"
         }

@@ -118,22 +118,38 @@ pub struct ReportId {
     pub sequence: u64,
 }
 
-impl fmt::Display for ReportId {
+/// A [`ReportId`] as operators see it. A restored cluster assigns the lost sequence numbers again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicReportId {
+    /// The report.
+    pub id: ReportId,
+    /// The `restore_generation` in which `id` was listed. The text form omits 0.
+    pub restore_generation: u64,
+}
+
+impl fmt::Display for PublicReportId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:x}-{}", self.cell.0, self.sequence)
+        write!(formatter, "{:x}-{}", self.id.cell.0, self.id.sequence)?;
+        match self.restore_generation {
+            0 => Ok(()),
+            generation => write!(formatter, "-{generation:x}"),
+        }
     }
 }
 
-impl FromStr for ReportId {
+impl FromStr for PublicReportId {
     type Err = ParseIdError;
 
     fn from_str(text: &str) -> Result<Self, ParseIdError> {
-        let (cell, sequence) = text.trim().split_once('-').ok_or(ParseIdError)?;
+        let (cell, rest) = text.trim().split_once('-').ok_or(ParseIdError)?;
+        let (sequence, generation) = rest.split_once('-').unwrap_or((rest, "0"));
         let cell = u32::from_str_radix(cell, 16).ok().filter(|it| it >> CellId::BIT_COUNT == 0);
-        Ok(Self {
+        let id = ReportId {
             cell: CellId(cell.ok_or(ParseIdError)?),
             sequence: sequence.parse().ok().ok_or(ParseIdError)?,
-        })
+        };
+        let restore_generation = u64::from_str_radix(generation, 16).ok().ok_or(ParseIdError)?;
+        Ok(Self { id, restore_generation })
     }
 }
 

@@ -93,8 +93,13 @@ pub(crate) struct RestoreArguments {
 impl RestoreArguments {
     pub(crate) async fn run(self) -> Result<()> {
         let mut backup = Backup::open(&self.backup_directory)?;
+        let first_host = backup.find_first_host()?;
         if self.verify_only {
             println!("Verified {}.", describe_backup(&backup.verify_snapshots()?));
+            if first_host > 0 {
+                let name = &backup.config.hosts[first_host];
+                println!("Restore {name} first, because the hosts before it have no satellite.");
+            }
             return Ok(());
         }
         if let Some(hosts) = self.hosts.as_deref().map(parse_hosts) {
@@ -111,8 +116,9 @@ impl RestoreArguments {
         let (root, hosts) = (self.data_dir.display(), &cluster.config.hosts);
         let host_option = self.host.map(|name| format!(" --host {name}")).unwrap_or_default();
         println!("Restored {root}. Start it with:\n  zimra up --data-dir {root}{host_option}");
-        if host == 0 && hosts.len() > 1 {
-            println!("Then restore and start the other hosts: {}.", hosts[1..].join(", "));
+        if host == first_host && hosts.len() > 1 {
+            let others = [&hosts[..host], &hosts[host + 1..]].concat();
+            println!("Then restore and start the other hosts: {}.", others.join(", "));
         }
         Ok(())
     }

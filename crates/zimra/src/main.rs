@@ -20,6 +20,7 @@ mod top;
 mod up;
 mod upgrade;
 
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -75,7 +76,11 @@ fn main() -> ExitCode {
         _ = code_pages::collapse_code();
     }
     run_command(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // A reader such as `head` has closed the standard output. Any other write has a context.
+        let io_error = error.chain().next().and_then(|it| it.downcast_ref::<io::Error>());
+        if io_error.is_none_or(|it| it.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
         ExitCode::FAILURE
     })
 }

@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ArgGroup;
 use serde_json::{Value, json};
-use zimra_admin::{CellListing, Moderator};
+use zimra_admin::{AdminClient, CellListing, Moderator};
 use zimra_protocol::admin::AccountSelector;
 use zimra_protocol::moderation::{
-    Act, ActKind, LoggedAct, ModerationRequest, ModerationResponse, OpenReport, ReportId, Target,
+    Act, ActKind, LoggedAct, ModerationRequest, ModerationResponse, OpenReport, PublicReportId,
+    ReportId, Target,
 };
 use zimra_protocol::{AccountId, ConversationId, MediaId, PostId, Timestamp};
 
@@ -105,7 +106,7 @@ pub(crate) enum ReportsCommand {
     /// Close a report, and erase its evidence
     Resolve {
         /// The report's id
-        report_id: ReportId,
+        report_id: PublicReportId,
         /// First delete the reported post or message
         #[arg(long)]
         delete: bool,
@@ -162,15 +163,17 @@ impl ActArguments {
         Act { kind, target, operator: self.operator.clone(), reason: self.reason.clone() }
     }
 
+    fn build_request(&self, kind: ActKind, target: Target<AccountSelector>) -> ModerationRequest {
+        ModerationRequest::Perform { act: self.build_act(kind, target), key: rand::random() }
+    }
+
     async fn perform_act(
         &self,
         kind: ActKind,
         target: Target<AccountSelector>,
     ) -> Result<ModerationResponse> {
         let admin = self.cluster.create_admin_client()?;
-        let request =
-            ModerationRequest::Perform { act: self.build_act(kind, target), key: rand::random() };
-        Moderator::new(&admin).await.send_request(request).await
+        Moderator::new(&admin).await?.send_request(self.build_request(kind, target)).await
     }
 }
 
@@ -193,14 +196,7 @@ impl Command {
                 print_reports(&cluster).await?
             }
             Self::Reports { command: ReportsCommand::Resolve { report_id, delete, act } } => {
-                if delete {
-                    act.perform_act(
-                        ActKind::Delete,
-                        find_reported_content(&act.cluster, report_id).await?,
-                    )
-                    .await?;
-                }
-                act.perform_act(ActKind::Resolve, Target::Report(report_id)).await?;
+                resolve_report(&act, report_id, delete).await?;
                 println!("The report is resolved.");
             }
             Self::TakeDown { content, act } => {
@@ -230,7 +226,7 @@ impl Command {
 async fn print_export(arguments: &ActArguments, target: Target<AccountSelector>) -> Result<()> {
     let admin = arguments.cluster.create_admin_client()?;
     let (moderator, act, key) = (
-        Moderator::new(&admin).await,
+        Moderator::new(&admin).await?,
         arguments.build_act(ActKind::Export, target),
         rand::random(),
     );
@@ -251,7 +247,7 @@ async fn print_export(arguments: &ActArguments, target: Target<AccountSelector>)
 
 async fn save_file(arguments: &ActArguments, media_id: MediaId, path: &Path) -> Result<()> {
     let admin = arguments.cluster.create_admin_client()?;
-    let (moderator, mut content) = (Moderator::new(&admin).await, Vec::new());
+    let (moderator, mut content) = (Moderator::new(&admin).await?, Vec::new());
     let (act, key) = (arguments.build_act(ActKind::Export, Target::File(media_id)), rand::random());
     loop {
         let offset = content.len() as u32;
@@ -275,23 +271,48 @@ fn extract_reports(response: ModerationResponse) -> Option<Vec<(u64, OpenReport)
     Some(reports.into_iter().map(|it| (it.id.sequence, it)).collect())
 }
 
+async fn resolve_report(
+    arguments: &ActArguments,
+    public_id: PublicReportId,
+    deletes_content: bool,
+) -> Result<()> {
+    let admin = arguments.cluster.create_admin_client()?;
+    // Its satellites have this machine's `restore_generation`.
+    let moderator = Moderator::new(&admin).await?;
+    ensure!(
+        public_id == build_public_id(&admin, public_id.id),
+        "report {public_id} is from before a restore, which changed all ids: see `zimra reports list`"
+    );
+    if deletes_content {
+        let target = find_reported_content(&moderator, public_id).await?;
+        moderator.send_request(arguments.build_request(ActKind::Delete, target)).await?;
+    }
+    let request = arguments.build_request(ActKind::Resolve, Target::Report(public_id.id));
+    moderator.send_request(request).await.map(drop)
+}
+
+fn build_public_id(admin: &AdminClient, id: ReportId) -> PublicReportId {
+    PublicReportId { id, restore_generation: admin.get_cluster().config.restore_generation }
+}
+
 async fn find_reported_content(
-    cluster: &ClusterArguments,
-    id: ReportId,
+    moderator: &Moderator<'_>,
+    public_id @ PublicReportId { id, .. }: PublicReportId,
 ) -> Result<Target<AccountSelector>> {
-    let admin = cluster.create_admin_client()?;
     let request =
         ModerationRequest::ListReports { cell: id.cell, after: id.sequence.saturating_sub(1) };
-    let reports = extract_reports(Moderator::new(&admin).await.send_request(request).await?);
+    let reports = extract_reports(moderator.send_request(request).await?);
     let report =
         reports.into_iter().flatten().find_map(|(_, it)| it.report.filter(|_| it.id == id));
     match report.map(|it| it.target) {
         Some(Target::Post(id)) => Ok(Target::Post(id)),
         Some(Target::Message(id, sequence)) => Ok(Target::Message(id, sequence)),
         Some(_) => {
-            bail!("report {id} is about an account: use `zimra suspend` or `zimra delete-account`")
+            bail!(
+                "report {public_id} is about an account: use `zimra suspend` or `zimra delete-account`"
+            )
         }
-        None => bail!("report {id} is not open"),
+        None => bail!("report {public_id} is not open"),
     }
 }
 
@@ -299,8 +320,9 @@ async fn print_reports(cluster: &ClusterArguments) -> Result<()> {
     let admin = cluster.create_admin_client()?;
     let build_request = |cell, after| ModerationRequest::ListReports { cell, after };
     let listing =
-        Moderator::new(&admin).await.read_all_cells(build_request, extract_reports).await?;
+        Moderator::new(&admin).await?.read_all_cells(build_request, extract_reports).await?;
     print_listing(listing, |OpenReport { id, created_at, report }| {
+        let id = build_public_id(&admin, id);
         let Some(report) = report else {
             return (created_at, json!({"report_id": id.to_string(), "reason": "lost"}));
         };
@@ -308,7 +330,7 @@ async fn print_reports(cluster: &ClusterArguments) -> Result<()> {
             "report_id": id.to_string(),
             "reporter_id": report.reporter.to_string(),
             "account_id": report.account.to_string(),
-            "target": describe_target(&report.target),
+            "target": describe_target(&admin, &report.target),
             "reason": report.reason,
             "comment": report.comment,
             "texts": report.texts,
@@ -328,19 +350,19 @@ async fn print_log(cluster: &ClusterArguments) -> Result<()> {
     };
     let build_request = |cell, after| ModerationRequest::ListActs { cell, after };
     let mut listing: CellListing<LoggedAct> =
-        Moderator::new(&admin).await.read_all_cells(build_request, extract_page).await?;
+        Moderator::new(&admin).await?.read_all_cells(build_request, extract_page).await?;
     let mut keys = BTreeSet::new();
     listing.items.retain(|entry| keys.insert(entry.key));
     print_listing(listing, |LoggedAct { created_at, act, .. }| {
         let Some(Act { kind, target, operator, reason }) = act else {
             return (created_at, json!({"act": "lost"}));
         };
-        let target = describe_target(&target);
+        let target = describe_target(&admin, &target);
         (created_at, json!({"act": kind, "target": target, "operator": operator, "reason": reason}))
     })
 }
 
-fn describe_target(target: &Target) -> Value {
+fn describe_target(admin: &AdminClient, target: &Target) -> Value {
     match target {
         Target::Account(id) => json!({"account_id": id.to_string()}),
         Target::Post(id) => json!({"post_id": id.to_string()}),
@@ -348,7 +370,7 @@ fn describe_target(target: &Target) -> Value {
             json!({"conversation_id": id.to_string(), "sequence": sequence})
         }
         Target::File(id) => json!({"media_id": id.to_string()}),
-        Target::Report(id) => json!({"report_id": id.to_string()}),
+        Target::Report(id) => json!({"report_id": build_public_id(admin, *id).to_string()}),
     }
 }
 

@@ -34,10 +34,13 @@ impl Arguments {
         }
         let (cluster, satellite) = (self.cluster.open_cluster()?, self.get_satellite());
         let host = cluster.schedule.get_host(satellite);
-        cluster.check_satellite_data(host)?;
-        // `zimra up` makes these checks once for all of its satellites.
-        if self.parent_pid.is_none() {
+        if self.parent_pid.is_some() {
+            // `zimra up` makes the other checks once for all of its satellites.
+            cluster.check_satellite_data(host)?;
+        } else {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(cluster.check_new_host(host))?;
+            cluster.check_satellite_data(host)?;
             runtime.block_on(cluster.check_restore(host))?;
             runtime.block_on(cluster.refresh_slots())?;
         }

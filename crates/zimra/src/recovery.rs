@@ -51,7 +51,8 @@ impl RecoverArguments {
         let timeout = Duration::from_secs(self.timeout.into());
         let options = RecoveryOptions { timeout, creates_empty_cells: self.create_empty };
         let Some(name) = name else { return recover_many(&admin, self.plane, options).await };
-        let is_recovered = !admin.force_recovery(&[name], options).await?.is_empty();
+        let result = admin.force_recovery(&[name], options).await.remove(&name);
+        let is_recovered = result.transpose()?.is_some();
         if is_recovered {
             println!("Recovered {name}.");
         }
@@ -89,17 +90,23 @@ async fn recover_many(
     plane: Option<u16>,
     options: RecoveryOptions,
 ) -> Result<()> {
-    let mut lost = admin.list_satellites();
+    let mut lost = None;
     if let Some(plane) = plane {
-        lost = admin.retire_lost_plane(plane).await?;
-        println!("Retired {} satellites of plane {plane}.", lost.len());
+        let satellites = lost.insert(admin.retire_lost_plane(plane).await?);
+        println!("Retired {} satellites of plane {plane}.", satellites.len());
     }
-    let names = admin.recover_lost_groups(|satellite| lost.contains(satellite), options).await?;
-    for name in &names {
-        println!("Recovered {name}.");
+    let results = admin.recover_lost_groups(lost.as_deref(), options).await;
+    for (name, result) in &results {
+        match result {
+            Ok(()) => println!("Recovered {name}."),
+            Err(error) => eprintln!("error: cannot recover {name}: {error:#}"),
+        }
     }
-    if names.is_empty() {
-        println!("No group needs a recovery.");
+    let error_count = results.values().filter(|it| it.is_err()).count();
+    ensure!(error_count == 0, "{error_count} of {} groups are not recovered", results.len());
+    if results.is_empty() {
+        let scope = plane.map(|plane| format!(" of plane {plane}")).unwrap_or_default();
+        println!("No group{scope} needs a recovery.");
     }
     Ok(())
 }

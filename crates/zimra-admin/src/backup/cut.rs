@@ -69,6 +69,7 @@ fn find_dependent_data(status: &ClusterStatus, omitted: &BTreeSet<SatelliteId>) 
         status.archive_shards.iter().find(|it| count_doubtful(&it.holders, &it.unconfirmed) > 1);
     (group.map(|group| group.name.to_string()))
         .or(shard.map(|shard| format!("archive shard {}", shard.archive_shard)))
+        .or_else(|| Some(status.list_unknown_archives().next()?.1))
 }
 
 /// Returns the snapshot of `backup_number` in `status`. It fails if a later backup has replaced that.
@@ -234,6 +235,13 @@ mod tests {
         assert_eq!(find_subject(&status, &[2]).unwrap(), "directory shard 0");
         assert_eq!(find_subject(&status, &[5]).unwrap(), "archive shard 9");
         assert_eq!(find_subject(&status, &[3, 7]).unwrap(), "a cell that moves to them");
+        let cell = GroupName::Cell(zimra_protocol::CellId(1));
+        status.unavailable = vec![GroupStatus::from_missing_voters(cell, &[])];
+        assert!(
+            find_subject(&status, &[7])
+                .unwrap()
+                .contains("the archive behind the unavailable cell")
+        );
         status.groups[0].holder = None;
         assert_eq!(find_subject(&status, &[3]).unwrap(), "directory shard 0");
     }

@@ -1,7 +1,7 @@
 //! [`Backup`]: verifies a backup, and turns it into one host's data directory.
 //!
 //! A restored cluster assigns lost indexes and numbers again, so each restore needs a new
-//! `restore_generation`, and all hosts need the same. The first host selects it. The others get it from
+//! `restore_generation`, and all hosts need the same. The first host with a satellite selects it. The others get it from
 //! that host's running satellites, each only once, so that no operator or script can reuse an earlier one.
 
 use std::fs;
@@ -17,7 +17,8 @@ use zimra_transport::Role;
 use super::manifest::{Manifest, get_snapshot_path};
 use super::{BackupSummary, create_empty_directory};
 use crate::cluster::write_atomically;
-use crate::maintenance::{REQUEST_TIMEOUT, select_restore_generation};
+use crate::maintenance::REQUEST_TIMEOUT;
+use crate::restore_generation::select_backup_generation;
 use crate::{AdminClient, Cluster};
 
 /// A backup whose manifest is intact.
@@ -43,8 +44,17 @@ impl Backup {
         Ok(self.manifest.build_summary(&cluster))
     }
 
+    /// Returns the index of the host that is restored first: the first one that will start a satellite.
+    pub fn find_first_host(&self) -> Result<usize> {
+        let cluster = Cluster::new(&self.directory, self.config.clone())?;
+        let satellites = self.config.constellation.list_satellites();
+        let active = satellites.filter(|satellite| !self.manifest.slots.is_retired(*satellite));
+        let first_host = active.map(|satellite| cluster.schedule.get_host(satellite)).min();
+        first_host.context("every satellite of the backup is retired")
+    }
+
     /// Verifies the snapshots of the host with index `host`, and writes that host's data directory to
-    /// `root`, which must be absent or empty. Any host but the first needs that one to be running.
+    /// `root`, which must be absent or empty. Any other host needs that of [`Self::find_first_host`] to run.
     pub async fn restore_host(&self, root: &Path, host: usize) -> Result<Cluster> {
         let cluster = Cluster::new(root, self.config.clone())?;
         create_empty_directory(root)?;
@@ -79,9 +89,10 @@ impl Backup {
             let content = content.with_context(|| format!("the backup lacks {role}.pem"))?;
             write_atomically(&role.get_path(&credentials_directory), content.as_bytes())?;
         }
-        let (restore_generation, registrar) = match host {
-            0 => (select_restore_generation(&self.config)?, None),
-            _ => self.fetch_generation(cluster).await.map(|(it, source)| (it, Some(source)))?,
+        let (restore_generation, registrar) = if host == self.find_first_host()? {
+            (select_backup_generation(&self.config).await?, None)
+        } else {
+            self.fetch_generation(cluster).await.map(|(it, source)| (it, Some(source)))?
         };
         let mut satellites = cluster.list_host_satellites(host);
         satellites.retain(|satellite| manifest.snapshots.contains_key(satellite));
@@ -112,7 +123,8 @@ impl Backup {
         host: usize,
     ) -> Result<()> {
         let request = AdminRequest::Backup(BackupRequest::RegisterRestore { host: host as u32 });
-        let (first_name, name) = (&self.config.hosts[0], &self.config.hosts[host]);
+        let (first_name, name) =
+            (&self.config.hosts[self.find_first_host()?], &self.config.hosts[host]);
         match AdminClient::new(cluster)?.send_request(registrar, request, REQUEST_TIMEOUT).await {
             Err(error) if error.code == ErrorCode::InvalidRequest => bail!(
                 "host {name} was already restored into the cluster that runs on {first_name}: to \
@@ -125,8 +137,9 @@ impl Backup {
 
     /// Returns the first host's generation, and the satellite that has reported it.
     async fn fetch_generation(&self, cluster: &Cluster) -> Result<(u64, SatelliteId)> {
-        let (admin, name) = (AdminClient::new(cluster)?, &self.config.hosts[0]);
-        let satellites = cluster.list_host_satellites(0);
+        let first_host = self.find_first_host()?;
+        let (admin, name) = (AdminClient::new(cluster)?, &self.config.hosts[first_host]);
+        let satellites = cluster.list_host_satellites(first_host);
         let results = admin.broadcast_backup_request(satellites, BackupRequest::GetStatus).await;
         let Some((satellite, status)) =
             results.into_iter().find_map(|(id, result)| Some((id, result.ok()?)))

@@ -92,6 +92,16 @@ impl ClusterStatus {
             && self.outbox_age_ms <= MAX_HEALTHY_OUTBOX_AGE_MS
     }
 
+    /// Lists the groups that make `archive_shards` incomplete, each with the name of the data that any
+    /// satellite may store. Only a cell names its archive holders, and only its directory shard a silent cell.
+    pub(crate) fn list_unknown_archives(&self) -> impl Iterator<Item = (&GroupStatus, String)> {
+        let may_hide_archive = |group: &&GroupStatus| {
+            matches!(group.name, GroupName::Cell(_)) || self.unreachable.len() >= QUORUM_SIZE
+        };
+        let groups = self.unavailable.iter().filter(may_hide_archive);
+        groups.map(|group| (group, format!("the archive behind the unavailable {}", group.name)))
+    }
+
     /// Returns the status of the group `name`.
     pub fn find_group(&self, name: GroupName) -> Option<&GroupStatus> {
         let index = self.groups.binary_search_by_key(&name, |group| group.name).ok()?;

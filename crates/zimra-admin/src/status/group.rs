@@ -120,8 +120,12 @@ impl GroupStatus {
         let is_group_voter = |it: &ReplicaStatus| {
             it.group == replica.group && (it.is_voter || is_changing_role(it, replica))
         };
+        // Without a holder, a learner may have the only log, and it runs no election that names them.
+        let has_log =
+            |it: &ReplicaStatus| it.group == replica.group && it.last_position > Some((0, 0));
         let missing_voters = replica.voters.iter().filter(|voter| match reports.get(voter) {
-            Some(Ok(status)) => replica.is_serving && !status.replicas.iter().any(is_group_voter),
+            Some(Ok(status)) if replica.is_serving => !status.replicas.iter().any(is_group_voter),
+            Some(Ok(status)) => has_log(replica) && !status.replicas.iter().any(has_log),
             Some(Err(_)) => true,
             None => false,
         });

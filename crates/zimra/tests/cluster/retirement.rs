@@ -122,7 +122,7 @@ fn no_satellite_is_retired_while_a_stopped_cell_may_have_its_archive_there() {
     let holders = config.build_schedule().unwrap().get_archive_satellites(0);
     let holder = holders.into_iter().find(|it| !stopped.contains(&json!(it))).unwrap();
     let command = format!("retire --satellite {holder} --timeout 20");
-    environment.expect_error(&command, "the archive holders of cell");
+    environment.expect_error(&command, "the archive behind the unavailable");
     assert_eq!(environment.get_status("")["retired"], json!([]));
 }
 
