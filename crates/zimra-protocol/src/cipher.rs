@@ -61,6 +61,8 @@ pub enum CursorKind {
     Notifications = 27,
     /// The accounts that follow a reader.
     Followers = 28,
+    /// The pages of an export that no other cursor or id names.
+    Export = 40,
 }
 
 /// The cluster's secret permutation between keys and ids.

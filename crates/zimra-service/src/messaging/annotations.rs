@@ -8,8 +8,8 @@ use zimra_protocol::limits::EMOJI_BYTES;
 use zimra_protocol::{CellId, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
     AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RefuseMessage,
-    decode_annotation, encode_content, get_reach, is_edit_of, is_live_message, is_outdated_error,
-    list_unchecked_recipients,
+    decode_annotation, encode_content, find_last_edit_sequence, get_reach, is_edit_of,
+    is_live_message, is_outdated_error, list_unchecked_recipients,
 };
 use zimra_social::streams::{Record, RecordId};
 
@@ -151,13 +151,13 @@ pub(super) async fn read_message(
     sequence: u64,
     includes_edits: bool,
 ) -> Result<(Option<Record>, FoundEdits), Error> {
-    let (start, reach) = {
+    let (start, last_edit_sequence) = {
         let state = service.host.read_cell(conversation.get_home_cell())?;
-        (FoundEdits::from_state(&state, conversation), get_reach(&state, conversation))
+        let last_edit_sequence = find_last_edit_sequence(&state, conversation, sequence);
+        (FoundEdits::from_state(&state, conversation), last_edit_sequence)
     };
     let checked_sequence = start.checked_sequence;
-    let last_sequence =
-        sequence.saturating_add(if includes_edits { reach.edit_distance } else { 0 });
+    let last_sequence = if includes_edits { last_edit_sequence } else { sequence };
     let mut records = match sequence <= checked_sequence {
         true => {
             service

@@ -13,6 +13,7 @@ use zimra_social::accounts::create_not_found_error;
 use zimra_social::publishing::{PostContent, build_post_finder};
 use zimra_social::streams::StreamKey;
 
+use super::export_cursors::{create_cursor_error, decrypt_cursor, encrypt_cursor};
 use crate::{Service, accounts, messaging, publishing};
 
 /// Asks for what the account with this index has stored about itself, unless it is deleted.
@@ -38,7 +39,7 @@ pub(crate) async fn export_page(
 ) -> Result<Box<ExportPage>, Error> {
     let mut page = Box::<ExportPage>::default();
     let build_query = |cursor| PageQuery { cursor, limit: EXPORT_PAGE_ITEMS };
-    page.next_cursor = match cursor {
+    let next_cursor = match cursor.map(|it| decrypt_cursor(service, account, it)).transpose()? {
         None => {
             let stored = read_account(service, account.cell, account.index)?;
             page.account = Some(*stored.ok_or_else(create_not_found_error)?);
@@ -84,6 +85,7 @@ pub(crate) async fn export_page(
             }
         }
     };
+    page.next_cursor = next_cursor.map(|it| encrypt_cursor(service, account, it));
     Ok(page)
 }
 
@@ -162,8 +164,11 @@ async fn read_messages(
     after: u64,
     page: &mut ExportPage,
 ) -> Result<Option<u64>, Error> {
-    let conversation =
-        service.shared.cipher.decrypt_conversation(id).ok_or(ErrorCode::InvalidCursor)?;
+    let conversation = service
+        .shared
+        .cipher
+        .decrypt_conversation(id)
+        .ok_or_else(|| create_cursor_error(service))?;
     if after == 0
         && let Response::Conversation(it) =
             messaging::describe_conversation(service, account, conversation).await?

@@ -4,6 +4,7 @@
 //! and none needs a further cell to be available.
 
 mod export;
+mod export_cursors;
 mod reports;
 mod targets;
 #[cfg(test)]

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Page, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
-use zimra_protocol::{AccountKey, CursorKind, Error, PostKey};
+use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostKey};
+use zimra_social::Rules;
 use zimra_social::accounts::create_not_found_error;
 use zimra_social::publishing::{AuthorHead, build_post_finder};
 use zimra_social::streams::{Record, StreamKey};
@@ -103,19 +104,34 @@ pub(super) fn read_head(service: &Service, author: AccountKey) -> Result<AuthorH
     Ok(state.publishing.get_head(author.index))
 }
 
-/// Returns a page of a stream of the caller's cell that has no gaps, newest first.
+/// The bits of a position in [`read_newest_records`] below its recovery count.
+const CURSOR_SEQUENCE_BITS: u32 = 56;
+
+/// Returns a page of a stream of the caller's cell, newest first.
 pub(super) async fn read_newest_records(
     service: &Service,
     (stream, kind): (StreamKey, CursorKind),
     PageQuery { cursor, limit }: PageQuery,
 ) -> Result<Page<(u64, Record)>, Error> {
     let (owner, limit) = (stream.get_owner(), check_limit(limit)?);
-    let start =
-        cursor.map_or(Ok(u64::MAX), |it| decrypt_cursor(service, kind, owner, it, "cursor"))?;
-    let last = service.host.read_cell(owner.cell)?.streams.get_last_sequence(stream).min(start);
-    let next = last.saturating_sub(limit as u64);
+    let position =
+        cursor.map(|it| decrypt_cursor(service, kind, owner, it, "cursor")).transpose()?;
+    let (last, next, recovery_bits) = {
+        let state = service.host.read_cell(owner.cell)?;
+        // A forced recovery skips no numbers of likes, so it ends their cursors.
+        let is_renumbered = kind == CursorKind::Likes && state.clock.get_rules() >= Rules::V0_7;
+        let recovery_count = if is_renumbered { state.streams.gaps.count_recoveries() } else { 0 };
+        let recovery_bits = u64::from(recovery_count) << CURSOR_SEQUENCE_BITS;
+        let start = position.map(|it| it ^ recovery_bits);
+        if start.is_some_and(|it| it >> CURSOR_SEQUENCE_BITS != 0) {
+            return Err(Error::from(ErrorCode::CursorExpired).with_field("cursor"));
+        }
+        let last = state.streams.get_last_sequence(stream).min(start.unwrap_or(u64::MAX));
+        (last, state.streams.gaps.subtract_distance(stream, last, limit as u64), recovery_bits)
+    };
     let mut items = service.read_records(stream, next + 1..=last).await?;
     items.reverse();
-    let next_cursor = (next > 0).then(|| service.shared.cipher.encrypt_cursor(kind, owner, next));
+    let next_cursor =
+        (next > 0).then(|| service.shared.cipher.encrypt_cursor(kind, owner, recovery_bits | next));
     Ok(Page { items, next_cursor })
 }

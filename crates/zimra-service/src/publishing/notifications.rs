@@ -6,7 +6,7 @@ use zimra_protocol::api::{
     AccountSummary, Notification, NotificationPage, Page, PageQuery, Response,
 };
 use zimra_protocol::{AccountKey, CursorKind, Error};
-use zimra_social::engagement::{MarkNotificationsRead, StoredNotification};
+use zimra_social::engagement::{MarkNotificationsRead, StoredNotification, count_unread_records};
 use zimra_social::streams::{ResultKind, StreamKey};
 
 use super::lists::read_newest_records;
@@ -20,14 +20,18 @@ pub(super) async fn list_notifications(
     query: PageQuery,
 ) -> Result<NotificationPage, Error> {
     let stream = StreamKey::Notifications(reader);
-    let (last_sequence, read_sequence) = {
+    let (last_sequence, read_sequence, mut unread_count) = {
         let state = service.host.read_cell(reader.cell)?;
-        (state.streams.get_last_sequence(stream), state.engagement.get_read_sequence(reader.index))
+        let read_sequence = state.engagement.get_read_sequence(reader.index);
+        (
+            state.streams.get_last_sequence(stream),
+            read_sequence,
+            count_unread_records(&state, reader),
+        )
     };
     let Page { items: records, next_cursor } =
         read_newest_records(service, (stream, CursorKind::Notifications), query).await?;
     let is_unread = |sequence: u64| u64::from(sequence > read_sequence);
-    let mut unread_count = last_sequence.saturating_sub(read_sequence);
     unread_count -= records.iter().map(|it| is_unread(it.0)).sum::<u64>().min(unread_count);
     let rows = {
         let publishing = &service.host.read_cell(reader.cell)?.publishing;

@@ -30,6 +30,7 @@ pub(crate) use counts::{list_changed_counts, record_link};
 pub use mentions::{PendingMentions, ResolveMentions};
 pub use notifications::{
     FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
+    count_unread_records,
 };
 pub(crate) use shown_counts::apply_updates;
 pub use shown_counts::{

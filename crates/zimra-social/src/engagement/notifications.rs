@@ -10,7 +10,7 @@ use super::{Activity, CountKind, Engagement, Subject, start_task};
 use crate::messaging::ChangeKind;
 use crate::publishing::Effect;
 use crate::streams::{Body, Record, StreamKey};
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Rules};
 
 /// The payload of a notification. The sender of its record is the last account that acted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -62,9 +62,14 @@ pub fn count_new_notifications(state: &CellState, owner: AccountKey, position: u
         state.messaging.inboxes.list_changes(owner, position).map_or(true, |mut changes| {
             changes.any(|change| change.kind == ChangeKind::Notification)
         });
-    let last_sequence = state.streams.get_last_sequence(StreamKey::Notifications(owner));
-    u64::from(has_new)
-        * last_sequence.saturating_sub(state.engagement.get_read_sequence(owner.index))
+    u64::from(has_new) * count_unread_records(state, owner)
+}
+
+/// Counts the notifications of `owner` after its read position, including those that a read would omit.
+pub fn count_unread_records(state: &CellState, owner: AccountKey) -> u64 {
+    let (stream, streams) = (StreamKey::Notifications(owner), &state.streams);
+    let read_sequence = state.engagement.get_read_sequence(owner.index);
+    streams.gaps.count_records(stream, read_sequence, streams.get_last_sequence(stream))
 }
 
 pub(super) fn add_notification(
@@ -115,7 +120,10 @@ fn append_notification(
     };
     let body = Body::Payload(codec::encode(&StoredNotification { kind, actor_count, post }));
     let record = Record { sender, idempotency_key: None, created_at, body };
-    let sequence = state.streams.push_record(StreamKey::Notifications(owner), &record);
+    let stream = StreamKey::Notifications(owner);
+    let has_floor = state.clock.get_rules() >= Rules::V0_7;
+    let floor = if has_floor { state.streams.gaps.get_floor(stream) } else { 0 };
+    let sequence = state.streams.push_record_above(stream, &record, floor);
     if !state.push.list_subscriptions(index).is_empty() {
         let position = state.messaging.inboxes.get_last_position(owner);
         effects.push(crate::Effect::Push(crate::push::Effect { index, position }));

@@ -18,11 +18,11 @@ use super::delivery::{Topic, deliver_topic};
 use super::previews::Preview;
 use super::sends::check_append;
 use crate::streams::{Append, AppendOutcome, Record, StreamKey};
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Rules};
 
 const OUTDATED_DETAIL: &str = "the conversation changed while the message was read";
 
-/// The greatest distances, in sequence numbers, from a message of one conversation to its annotations.
+/// The greatest distances, in records, from a message of one conversation to its annotations.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Reach {
     /// To an edit or reaction.
@@ -35,6 +35,19 @@ pub struct Reach {
 pub fn get_reach(state: &CellState, conversation: ConversationKey) -> Reach {
     let stream = StreamKey::from(conversation).to_id();
     state.messaging.annotation_reaches.get(&stream).copied().unwrap_or_default()
+}
+
+/// Returns the last sequence number that an edit of the message `target` can have.
+pub fn find_last_edit_sequence(
+    state: &CellState,
+    conversation: ConversationKey,
+    target: u64,
+) -> u64 {
+    let distance = get_reach(state, conversation).edit_distance;
+    if distance == 0 || state.clock.get_rules() < Rules::V0_7 {
+        return target.saturating_add(distance);
+    }
+    state.streams.gaps.add_distance(conversation.into(), target, distance)
 }
 
 /// The edits of one message that a proposer has found.
@@ -107,10 +120,11 @@ pub(super) fn append_annotation(
     let annotation = record.clone();
     let outcome = state.streams.append_record(command.append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
+        let distance = state.streams.gaps.count_records(stream, target, sequence);
         let reach = state.messaging.annotation_reaches.get_or_default(stream.to_id());
-        reach.annotation_distance = reach.annotation_distance.max(sequence - target);
+        reach.annotation_distance = reach.annotation_distance.max(distance);
         if is_edit {
-            reach.edit_distance = reach.edit_distance.max(sequence - target);
+            reach.edit_distance = reach.edit_distance.max(distance);
         }
         let (preview, account_count) =
             (previous.add_annotation(sequence, &annotation), state.get_account_count());
@@ -149,9 +163,13 @@ fn check_target(
     if is_edit && sender != record.sender {
         return refuse(ErrorCode::Forbidden, "only its sender can edit a message".into());
     }
-    let next_sequence =
-        state.streams.get_last_sequence(*stream).max(state.streams.gaps.get_floor(*stream)) + 1;
-    if next_sequence - sequence > MAX_ANNOTATION_DISTANCE {
+    let (gaps, last_sequence) = (&state.streams.gaps, state.streams.get_last_sequence(*stream));
+    let later_count = if state.clock.get_rules() >= Rules::V0_7 {
+        gaps.count_records(*stream, sequence, last_sequence)
+    } else {
+        last_sequence.max(gaps.get_floor(*stream)) - sequence
+    };
+    if later_count >= MAX_ANNOTATION_DISTANCE {
         let detail =
             format!("the message is not among the newest {MAX_ANNOTATION_DISTANCE} records");
         return refuse(ErrorCode::LimitExceeded, detail);
@@ -199,7 +217,7 @@ pub(crate) fn list_tail_edits(
     conversation: ConversationKey,
     target: u64,
 ) -> impl Iterator<Item = u64> {
-    let sequences = target + 1..=target + get_reach(state, conversation).edit_distance;
+    let sequences = target + 1..=find_last_edit_sequence(state, conversation, target);
     let records = (!sequences.is_empty())
         .then(|| state.streams.list_tail_records(conversation.into(), sequences));
     records.into_iter().flatten().filter(move |(_, it)| is_edit_of(it, target)).map(|it| it.0)
@@ -214,7 +232,7 @@ fn list_edits(
 ) -> Result<Vec<u64>, Error> {
     let mut sequences = found.sequences.clone();
     let unchecked = found.checked_sequence.max(target) + 1
-        ..=target + get_reach(state, conversation).edit_distance;
+        ..=find_last_edit_sequence(state, conversation, target);
     if unchecked.is_empty() {
         return Ok(sequences);
     }

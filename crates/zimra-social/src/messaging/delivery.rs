@@ -303,7 +303,7 @@ pub(super) fn deliver_topic(
         if account.cell != state.cell {
             has_remote_recipient = true;
         } else {
-            let spans = exclude_gaps(spans, &state.streams.gaps, update.conversation);
+            let spans = exclude_gaps(spans, state, update.conversation);
             recipients.push((account.index, spans));
         }
     });
@@ -345,10 +345,9 @@ pub fn build_notices(
         if account.cell != state.cell {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
-            notice.recipients.push((
-                account.index,
-                exclude_gaps(spans, &state.streams.gaps, update.conversation),
-            ));
+            notice
+                .recipients
+                .push((account.index, exclude_gaps(spans, state, update.conversation)));
         }
     });
     // The notice itself tells of its last record, if that is a change or has a known sender.

@@ -21,7 +21,7 @@ use super::evictions::Evictions;
 use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
 use super::unread::{Exclusions, RowId};
-use super::view::{Progress, Span, find_lost_membership, list_absences};
+use super::view::{Progress, Span, find_lost_membership, is_continuation, list_absences};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::table::Lazy;
@@ -270,8 +270,7 @@ impl Inboxes {
             // These rules log no event for the read position.
             inbox.rows[row_index].read_sequence = last_sequence;
         }
-        changes.has_joined |=
-            inbox.merge_records(row_index, spans, last_sequence, has_current_rules);
+        changes.has_joined |= inbox.merge_records(row_index, spans, last_sequence, rules);
         inbox.merge_deletions(row_index, update);
         let is_detached = is_own_record && self.detached_rows.contains_key(&row_id);
         if is_own_record {
@@ -671,7 +670,7 @@ impl Inbox {
         row_index: usize,
         spans: &[Span],
         last_sequence: u64,
-        has_current_rules: bool,
+        rules: Rules,
     ) -> bool {
         let (row, mut has_rejoined) = (&mut self.rows[row_index], false);
         for span in spans {
@@ -680,12 +679,13 @@ impl Inbox {
             if sequences.is_empty() {
                 continue;
             }
-            let is_rejoining = (1..=span.previous_sequence).contains(&known_sequence);
+            let is_rejoining = (1..=span.previous_sequence).contains(&known_sequence)
+                && !(rules >= Rules::V0_7 && is_continuation(spans, span));
             if is_rejoining {
                 has_rejoined = true;
                 self.log.push_change(row_index as u32, ChangeKind::Joined, 0);
             }
-            if known_sequence == 0 || !has_current_rules {
+            if known_sequence == 0 || rules < Rules::V0_4 {
                 row.read_sequence = row.read_sequence.max(span.previous_sequence);
             }
             row.progress.last_sequence = *sequences.end();

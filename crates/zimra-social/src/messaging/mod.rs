@@ -47,7 +47,8 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 pub use admissions::{Admission, ConfirmMember, CreateUnconfirmedGroup, is_notice_held};
 pub(crate) use annotations::list_tail_edits;
 pub use annotations::{
-    AppendAnnotation, EraseWithEdits, FoundEdits, Reach, get_reach, is_edit_of, is_outdated_error,
+    AppendAnnotation, EraseWithEdits, FoundEdits, Reach, find_last_edit_sequence, get_reach,
+    is_edit_of, is_outdated_error,
 };
 pub use change_log::ChangeKind;
 pub(crate) use changes::archive_full_logs;

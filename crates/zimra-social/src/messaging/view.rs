@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::{AccountKey, ConversationKey, Error};
 
-use crate::{CellState, Gaps};
+use crate::recovery::MESSAGES_PER_RECOVERY;
+use crate::{CellState, Rules};
 
 /// The records of one period of membership, from joining to leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,20 +53,34 @@ pub(super) fn find_lost_membership(spans: &[Span], passed: &Range<u64>) -> Optio
     (passed.start > 0 && passed.contains(&previous_sequence)).then(|| 1..previous_sequence + 1)
 }
 
-/// Divides `spans` at the numbers that `conversation` skipped, so that no reader expects those.
+/// Divides `spans` at the numbers that `conversation` skipped, so that no reader expects those. A return
+/// to the group by the first record after a gap would look like such a division, so an empty span precedes it.
 #[inline]
-pub(super) fn exclude_gaps(spans: &[Span], gaps: &Gaps, conversation: ConversationKey) -> Spans {
+pub(super) fn exclude_gaps(
+    spans: &[Span],
+    state: &CellState,
+    conversation: ConversationKey,
+) -> Spans {
     let mut spans = Spans::from_slice(spans);
-    if gaps.is_empty() {
-        return spans;
-    }
-    for gap in gaps.list_sequences(conversation.into()) {
+    for gap in state.streams.gaps.list_sequences(conversation.into()) {
+        let floor = gap.end - 1;
         if let Some(index) = spans.iter().position(|span| span.contains_record(gap.start)) {
-            spans.insert(index + 1, Span { previous_sequence: gap.end - 1, ..spans[index] });
+            spans.insert(index + 1, Span { previous_sequence: floor, ..spans[index] });
             spans[index].last_sequence = Some(gap.start - 1);
+        } else if state.clock.get_rules() >= Rules::V0_7
+            && let Some(index @ 1..) = spans.iter().position(|span| span.previous_sequence == floor)
+        {
+            spans.insert(index, Span { previous_sequence: floor, last_sequence: Some(floor) });
         }
     }
     spans
+}
+
+/// Returns whether [`exclude_gaps`] has divided `span` from an earlier one of `spans`.
+pub(super) fn is_continuation(spans: &[Span], span: &Span) -> bool {
+    span.previous_sequence.is_multiple_of(MESSAGES_PER_RECOVERY)
+        && spans.first() != Some(span)
+        && spans.iter().all(|it| it.last_sequence != Some(span.previous_sequence))
 }
 
 /// The version of a conversation. Both numbers only rise, so copies merge by maximum.
@@ -138,5 +153,5 @@ pub fn get_view(
             .unwrap_or_else(|| state.streams.get_last_sequence(conversation.into())),
         deletion_count: conversations.get_deletion_count(conversation),
     };
-    Ok(View { progress, spans: exclude_gaps(spans, &state.streams.gaps, conversation) })
+    Ok(View { progress, spans: exclude_gaps(spans, state, conversation) })
 }

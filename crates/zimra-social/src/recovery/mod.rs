@@ -9,6 +9,7 @@
 //! record, to a floor that follows from the number of recoveries.
 
 mod announcements;
+mod distances;
 mod lost_batches;
 mod lost_records;
 mod uncertain_commands;
@@ -32,7 +33,7 @@ use crate::{CellState, Effects, Rules, Table, define_requests};
 /// The bits of a post's sequence number, and of its author's revision, below the recovery count.
 pub const POST_NUMBER_BITS: u32 = 24;
 /// Users see these numbers, so the floor is a round one.
-const MESSAGES_PER_RECOVERY: u64 = 1_000_000_000;
+pub(crate) const MESSAGES_PER_RECOVERY: u64 = 1_000_000_000;
 /// Account indexes of the cell, and session numbers of each account.
 const SKIPPED_INDEX_COUNT: u32 = 1_000_000;
 /// Positions of each inbox and feed, and versions of the cell's follows and blocks.
@@ -63,11 +64,12 @@ impl Gaps {
     /// Lists the sequence numbers that `stream` has skipped, in ascending order.
     pub fn list_sequences(&self, stream: StreamKey) -> impl Iterator<Item = Range<u64>> {
         let id = stream.to_id();
-        self.sequences.range((id, 0)..=(id, u64::MAX)).map(|(&(_, end), &start)| start..end)
+        let rows = (!self.is_empty()).then(|| self.sequences.range((id, 0)..=(id, u64::MAX)));
+        rows.into_iter().flatten().map(|(&(_, end), &start)| start..end)
     }
 
     pub(crate) fn contains_sequence(&self, stream: StreamKey, sequence: u64) -> bool {
-        !self.is_empty() && self.list_sequences(stream).any(|gap| gap.contains(&sequence))
+        self.list_sequences(stream).any(|gap| gap.contains(&sequence))
     }
 
     /// Returns whether a recovery has skipped the account `index`, which it may have lost.
@@ -90,11 +92,11 @@ impl Gaps {
         }
         let recovery_count = u64::from(self.count_recoveries());
         match stream {
-            StreamKey::Conversation(_) | StreamKey::Reports(_) => {
+            StreamKey::Conversation(_) | StreamKey::Reports(_) | StreamKey::Notifications(_) => {
                 recovery_count * MESSAGES_PER_RECOVERY
             }
             StreamKey::Posts(_) | StreamKey::Media(..) => recovery_count << POST_NUMBER_BITS,
-            // In the archive the newest record wins, and a reply list's cursor has the recovery count.
+            // In the archive the newest record wins, and a cursor of replies or likes has the recovery count.
             StreamKey::Replies(_)
             | StreamKey::Changes(_)
             | StreamKey::Passes(_)
@@ -103,7 +105,6 @@ impl Gaps {
             | StreamKey::ReplyHeaders(_)
             | StreamKey::Contributions(_)
             | StreamKey::Counts(_)
-            | StreamKey::Notifications(_)
             | StreamKey::Results(..) => 0,
         }
     }

@@ -19,6 +19,7 @@ mod tail;
 mod tests;
 mod watermarks;
 
+use std::iter;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -118,8 +119,11 @@ impl Streams {
         stream: StreamKey,
         sequences: RangeInclusive<u64>,
     ) -> impl Iterator<Item = RecordId> {
-        (1.max(*sequences.start())..=self.get_archived_sequence(stream).min(*sequences.end()))
-            .filter(move |&sequence| !self.gaps.contains_sequence(stream, sequence))
+        let last = self.get_archived_sequence(stream).min(*sequences.end());
+        let find_record = move |sequence| self.gaps.skip_gap(stream, sequence);
+        let first = find_record(1.max(*sequences.start()));
+        iter::successors(Some(first), move |it| it.checked_add(1).map(find_record))
+            .take_while(move |&sequence| sequence <= last)
             .map(move |sequence| (stream.to_id(), sequence))
     }
 
@@ -222,9 +226,19 @@ impl Streams {
 
     /// Appends a record without deduplication, and returns its sequence number.
     pub fn push_record(&mut self, stream: StreamKey, record: &Record) -> u64 {
+        self.push_record_above(stream, record, self.gaps.get_floor(stream))
+    }
+
+    /// Is [`Self::push_record`] with a number above `floor`.
+    #[inline]
+    pub(crate) fn push_record_above(
+        &mut self,
+        stream: StreamKey,
+        record: &Record,
+        floor: u64,
+    ) -> u64 {
         debug_assert_eq!(stream.get_home_cell(), self.cell, "the stream belongs to another cell");
         let id = self.resolve_key(stream);
-        let floor = self.gaps.get_floor(stream);
         if floor > 0 && self.get_last_sequence(stream) < floor {
             self.gaps.insert_sequences(id, self.get_last_sequence(stream) + 1..floor + 1);
         }

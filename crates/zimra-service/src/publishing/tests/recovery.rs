@@ -139,7 +139,7 @@ fn new_notifications_get_new_numbers_and_the_gap_is_neither_listed_nor_unread() 
     let [alice, bob, _] = sign_up_users(&cluster);
     let post_id = create_post(alice, "post");
     let send_replies = |count| {
-        (0..count).for_each(|_| drop(create_reply(bob, "reply", Some(post_id)).unwrap()));
+        (0..count).for_each(|_| _ = create_reply(bob, "reply", Some(post_id)).unwrap());
         wait_for_delivery(&cluster);
     };
     let load_notifications = |cursor| {
