@@ -9,7 +9,7 @@ use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{CoreRequest, LeaseEvent};
 use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{
-    Error, ErrorCode, GroupId, JobPool, LogOperation, Priority, SatelliteId, SlotTable,
+    Error, ErrorCode, GroupId, JobPool, LogOperation, LogRecord, Priority, SatelliteId, SlotTable,
     WorkerAddress,
 };
 use zimra_replication::ProbeAnswer;
@@ -68,6 +68,9 @@ pub trait Outputs {
     fn reply_to_admin(&mut self, id: u64, result: Result<AdminResponse, Error>);
     /// Writes and syncs `operations`, then reports [`Input::LogSynced`].
     fn write_log(&mut self, batch_number: u64, operations: Vec<LogOperation>);
+    /// Stores `record` before it returns, in place of its group's previous one. It follows the group's log
+    /// at the next start, unless the machine has lost power.
+    fn store_unsynced_record(&mut self, _record: &LogRecord) {}
     /// Runs `job` on a background thread, then reports [`Input::JobFinished`]. The core bounds the
     /// number of unfinished jobs.
     fn run_job(&mut self, job: Job);

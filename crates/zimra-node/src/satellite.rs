@@ -13,7 +13,8 @@ use zimra_protocol::hash::hash_value;
 use zimra_protocol::{IdCipher, LogRecord, MemoryPart, SatelliteId, WorkerAddress, WorkerLayout};
 use zimra_push::WebPushSender;
 use zimra_storage::{
-    ARCHIVE_DIRECTORY, ArchiveStore, MediaFiles, SatelliteDirectory, Wal, WalConfig, WalEvent,
+    ARCHIVE_DIRECTORY, ArchiveStore, MediaFiles, SatelliteDirectory, UnsyncedRecords, Wal,
+    WalConfig, WalEvent,
 };
 use zimra_transport::{Credential, Network, Role};
 
@@ -73,6 +74,7 @@ pub(crate) struct Satellite {
     pub(crate) runner_metrics: RunnerMetrics,
     pub(crate) thread_loads: ThreadLoads,
     is_draining: AtomicBool,
+    pub(crate) unsynced_records: UnsyncedRecords,
     is_disk_full: Arc<AtomicBool>,
     workers: Arc<[LazyComponent<worker::Message>]>,
     /// By worker.
@@ -124,7 +126,7 @@ impl Satellite {
             may_erase_text: has_log_entries,
             verification_interval,
         };
-        let (wal, replay) = Wal::open(&directory, wal_config, {
+        let (wal, mut replay) = Wal::open(&directory, wal_config, {
             let (workers, is_disk_full, threads) =
                 (workers.clone(), is_disk_full.clone(), threads.clone());
             let progress = sync_progress.clone();
@@ -134,6 +136,7 @@ impl Satellite {
             }
         })?;
         tracing::info!(satellite = %id, record_count = replay.records.len(), "replayed the log");
+        let unsynced_records = UnsyncedRecords::open(&directory, &mut replay.records);
 
         let links = LazyComponent::new();
         let slots = slots.share(threads.clone(), {
@@ -180,6 +183,7 @@ impl Satellite {
             archive,
             backups,
             threads,
+            unsynced_records,
             is_disk_full,
             workers,
         });

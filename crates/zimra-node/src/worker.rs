@@ -272,6 +272,13 @@ impl Outputs for WorkerIo<'_> {
         }
     }
 
+    fn store_unsynced_record(&mut self, record: &LogRecord) {
+        // A copy-on-write file system would end the process for a write that finds no space.
+        if !self.satellite.is_disk_full() {
+            self.satellite.unsynced_records.store_record(record);
+        }
+    }
+
     fn run_job(&mut self, job: Job) {
         let (mailbox, queued_at) = (self.mailbox.clone(), Instant::now());
         self.satellite.jobs.run_task(job.pool, move || {

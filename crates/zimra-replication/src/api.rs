@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zimra_protocol::{GroupId, LeaseNumber, Priority, SatelliteId, StateMachine, Timestamp};
+use zimra_protocol::{
+    GroupId, LeaseNumber, LogRecord, Priority, SatelliteId, StateMachine, Timestamp,
+};
 
 use crate::StandbyContent;
 
@@ -113,6 +115,9 @@ pub struct Outgoing {
 /// A change that the node core must act on.
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum Event<M: StateMachine> {
+    /// The events that follow acknowledge commands. `record` is to follow the group's log at the next start,
+    /// if only the process has crashed. It needs no sync, and replaces the group's previous one.
+    Committing { record: LogRecord },
     /// A command was committed and applied. Emitted for own proposals, and for every command while
     /// this satellite is the holder. The satellites in `stored_on` are known to have synced it.
     Applied {

@@ -188,8 +188,13 @@ fn load_replica<M: StateMachine>(
             Record::CheckpointEnd { .. } => has_ended = true,
             Record::MinoritySuffix(suffix) => replica.minority_suffix = Some(suffix),
             Record::Lease(term) => replica.led_term = term,
-            Record::Commit(position) if replica.log.contains(position) => {
-                replica.commit_index = replica.commit_index.max(position.index);
+            Record::Commit(Position { term, index }) => {
+                // Two followers can commit an entry that its leader has yet to write. That
+                // commits the earlier entries of its term too.
+                let index = index.min(replica.log.get_last().index);
+                if replica.log.contains(Position { term, index }) {
+                    replica.commit_index = replica.commit_index.max(index);
+                }
             }
             Record::Entries { previous, entries, commit_index }
                 if replica.log.contains(previous) =>

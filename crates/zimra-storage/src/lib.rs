@@ -13,6 +13,7 @@ mod media;
 mod purge_timer;
 mod slots;
 mod snapshot;
+mod unsynced_records;
 mod verification;
 mod wal;
 
@@ -22,6 +23,7 @@ pub use error::StorageError;
 pub use media::MediaFiles;
 pub use slots::{load_slots, store_slots};
 pub use snapshot::{CurrentSnapshot, Snapshot, unpack_snapshot};
+pub use unsynced_records::UnsyncedRecords;
 pub use wal::{DiskFault, Replay, SchedulerClock, Submission, Wal, WalConfig, WalEvent, WalLoader};
 
 /// The newest version of a satellite's directory. Each version can read the records of all earlier ones.

@@ -52,9 +52,6 @@ class Outage:
         self.far_id = create_group(self.writer, self.reader)
         self.cursor = self.reader.require_result("list_conversations")["since_cursor"]
         send_message(self.writer, self.far_id)
-        # A recovery renumbers a crashed holder's last write. This one has no number, and its log
-        # record stores the commit of the message.
-        self.writer.require_result("update_profile", bio="kept")
         cluster.wait_until_healthy()
         survivor = cluster.get_status(format_target("Dhaka"))["owner"]
         copy = shutil.copytree(survivor["data_dir"], cluster.data_directory.with_name("copy"))

@@ -60,6 +60,9 @@ impl Leases {
             if let Some(lease_event) = self.describe_event(&event) {
                 outputs.record_lease_event(lease_event);
             }
+            if let Event::Committing { record } = &event {
+                outputs.store_unsynced_record(record);
+            }
             self.handle_engine_event(event);
         }
         let new_groups = std::mem::take(&mut self.groups.replicas.borrow_mut().new_groups);
@@ -116,6 +119,7 @@ impl Leases {
 
     fn handle_engine_event(self: &Rc<Self>, event: Event<GroupState>) {
         match event {
+            Event::Committing { .. } => {}
             Event::Applied { group, proposal, output, stored_on } => {
                 self.handle_applied(group, proposal, output, stored_on)
             }

@@ -10,7 +10,8 @@
 //!   a commit index at least as high as its proposer's.
 //! - A replica that restarts marks them too, by the same rule. A leader then no longer knows which it
 //!   acknowledged, so they are all committed after the data loss. Leaders and learners write their
-//!   commit index soon after it changes, so this concerns only the writes of their last moments.
+//!   commit index soon after it changes, so this concerns only the writes of their last moments. After a
+//!   mere crash of its process, a leader also has that of its last acknowledgement: `Event::Committing`.
 //!
 //! The state machine converts or omits the commands of both kinds.
 

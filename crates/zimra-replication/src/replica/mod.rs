@@ -392,6 +392,7 @@ impl<M: StateMachine> Replica<M> {
     /// Commits and applies the entries up to `index`.
     fn commit_through(&mut self, context: &mut Context<M>, index: u64) {
         let (group, is_leader) = (self.group, self.is_leader());
+        self.announce_commit(context, index);
         while self.commit.index < index
             && let Some(entry) = self.log.get_entry(self.commit.index + 1)
         {

@@ -1,9 +1,10 @@
 //! What a replica writes to the write-ahead log. `record.rs` reads it back.
 
 use bytes::Bytes;
-use zimra_protocol::{LogOperation, SatelliteId, StateMachine};
+use zimra_protocol::{LogOperation, LogRecord, SatelliteId, StateMachine};
 
 use super::Replica;
+use crate::Event;
 use crate::checkpoint::Chunks;
 use crate::context::Context;
 use crate::log::{Log, Position, Term};
@@ -106,6 +107,18 @@ impl<M: StateMachine> Replica<M> {
         {
             self.storage.written_commit_index = self.commit.index;
             context.disk.append_lazily(self.group, &Record::Commit(self.commit));
+        }
+    }
+
+    /// Precedes the commit up to `index`, if that acknowledges a proposal. The record of
+    /// [`Self::write_commit`] follows up to 2 s later, and a crash before then would change its id.
+    pub(super) fn announce_commit(&self, context: &mut Context<M>, index: u64) {
+        if self.proposals.front().is_some_and(|first| first.index <= index)
+            && let Some(position) = self.log.get_position(index)
+        {
+            let record =
+                LogRecord { group: self.group, payload: Record::Commit(position).encode() };
+            context.emit(Event::Committing { record });
         }
     }
 

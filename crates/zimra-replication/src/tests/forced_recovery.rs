@@ -479,6 +479,25 @@ fn recovery_keeps_the_ids_of_a_restarted_replica_whose_group_was_idle() {
 }
 
 #[test]
+fn recovery_keeps_the_id_of_the_last_write_of_a_holder_whose_process_crashed() {
+    // With the slow disk, the followers commit the last write without the holder.
+    for is_disk_slow in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.write(0, 0);
+        let written_count = cluster.count_commands(0);
+        if is_disk_slow {
+            cluster.nodes[0].disk.latency = from_ms(200);
+            cluster.write(0, 0);
+            cluster.nodes[0].disk.latency = from_ms(1);
+        }
+        (0..3).for_each(|node| cluster.kill_process(node));
+        cluster.restart(0);
+        recover_group(&mut cluster, 0, [0, 4, 5], 0);
+        assert_eq!(count_commands_in_place(&cluster, 0), written_count);
+    }
+}
+
+#[test]
 fn recovery_keeps_the_last_write_of_a_restarted_voter() {
     for survivor in [0, 1] {
         let mut cluster = Cluster::start();

@@ -147,6 +147,14 @@ impl Cluster {
         node.paused_until = self.now;
     }
 
+    /// Is [`Self::crash`] without a loss of power.
+    pub(crate) fn kill_process(&mut self, node: usize) {
+        self.crash(node);
+        let disk = &mut self.nodes[node].disk;
+        disk.operations
+            .extend(disk.unsynced_record.take().map(zimra_protocol::LogOperation::Append));
+    }
+
     pub(crate) fn restart(&mut self, node: usize) {
         self.nodes[node].started_at = self.now;
         self.crash(node);
@@ -363,6 +371,7 @@ impl Cluster {
                     self.end_proposal(node, proposal);
                 }
             }
+            Event::Committing { record } => self.nodes[node].disk.unsynced_record = Some(record),
             Event::AppliedAfterTransfer { .. } => self.statistics.applied_after_transfer_count += 1,
             Event::ProposalAbandoned { proposal, .. } => {
                 self.statistics.abandoned_count += 1;

@@ -14,6 +14,8 @@ pub(crate) struct SimulatedDisk {
     /// The commands that were ever synced, whatever happened to the disk afterward.
     pub(super) command_ids: BTreeSet<u32>,
     pub(super) unsynced: VecDeque<(MonotonicTime, u64, Vec<LogOperation>)>,
+    /// That of the last `Event::Committing`, which only a crash of the process keeps.
+    pub(super) unsynced_record: Option<LogRecord>,
 }
 
 impl SimulatedDisk {
@@ -25,6 +27,7 @@ impl SimulatedDisk {
             latency: Self::DEFAULT_LATENCY,
             command_ids: BTreeSet::new(),
             unsynced: VecDeque::new(),
+            unsynced_record: None,
         }
     }
 
