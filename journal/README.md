@@ -13,6 +13,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [The cell's clock](cell-clock.md)
 - [Bounded state: what still grew](bounded-state.md)
 - [Fewer tuning constants](tuning-constants.md)
+- [Ids, numbers and cursors across recoveries and restores](ids-across-recoveries.md)
 - [What no design can keep unique](limits-of-unique-ids.md)
 
 ## Scale and limits

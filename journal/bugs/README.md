@@ -142,8 +142,11 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A deleted account's texts returned after the recovery of an archive](archive-recovery-was-not-announced.md)
 - [A live cell was created again after a directory recovery](cell-created-again-after-directory-recovery.md)
 - [Cells disagreed after a forced recovery](cells-disagree-after-a-recovery.md)
+- [A recovery from a crashed holder renumbered its last writes](crash-renumbered-last-writes.md)
 - [Posts could not be deleted after the recovery of an archive](deletions-after-an-archive-recovery.md)
 - [A drain or directory recovery tried every satellite of a host (core9-8)](drain-tried-every-satellite.md)
+- [An export continued across a restore](export-cursor-survived-a-restore.md)
+- [A recovery's gap refused edits and reactions](gap-counted-as-distance.md)
 - [A recovered directory shard gave a live account's handle away](handle-had-two-owners.md)
 - [A recovery from an inactive replica reused a new cell's range of ids](inactive-replica-reused-a-range.md)
 - [A new directory shard needed `zimra recover` after one crash](interrupted-first-election.md)
@@ -158,6 +161,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [`unread_count` was 1,000,000,001 for a member who was added again after a recovery](lost-membership-counted-the-gap.md)
 - [Lost voters that start first acknowledged writes that were then discarded](lost-voters-that-start-first.md)
 - [A new name hid all of an author's posts after a forced recovery](new-name-hid-posts-after-a-recovery.md)
+- [A recovery issued lost notification numbers again](notification-numbers-reused.md)
 - [Two orphaned new voters refused the recovery winner's checkpoint for good (L8)](orphaned-voters-refused-a-checkpoint.md)
 - [A repeated password change got 409 in a cluster that 0.4.0 had restored](password-repeat-after-an-old-restore.md)
 - [A recovery from a re-elected holder gave a lost account to another person (state13-2)](re-elected-holder-reused-ids.md)
@@ -170,6 +174,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A second forced recovery from an older replica reused ids, or lost to the first (K14, core5-4)](recovery-from-before-a-recovery.md)
 - [`removed_post_ids` omitted an author's posts after a forced recovery](removals-missed-after-a-recovery.md)
 - [Repeated forced recoveries blocked a cell](repeated-recoveries-blocked-a-cell.md)
+- [A report id from before a restore deleted another post](report-id-survived-a-restore.md)
+- [A backup without satellites on its first host could not be restored](restore-needed-the-first-host.md)
 - [A restore without `mark-restored` reuses ids and sequence numbers (K15; open for snapshots)](restore-without-marking.md)
 - [Lost voters returned and overwrote a recovered cell](return-after-forced-recovery.md)
 - [After a restore, a sign-out left the token valid](sign-out-after-a-restore.md)
@@ -178,6 +184,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A forced recovery destroyed records that the survivor and all archive holders had](uncommitted-seal-destroyed-records.md)
 - [A forced recovery gave lost ids to writes that were never acknowledged](uncommitted-writes-reused-ids.md)
 - [Unread counts were wrong after a forced recovery](unread-counts-after-a-recovery.md)
+- [A host that missed a restore joined with its later data](unrestored-host-joined.md)
 - [Message cursors and session ids survived `mark-restored` (L4, operator2-6)](values-that-survived-a-restore.md)
 
 ## HTTP and the Rust client
@@ -211,6 +218,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 ## Operator commands and status
 
 - [A backlog above 4 MiB was resent in a loop](backlog-never-drained.md)
+- [`node` accepted a wrong id key, and two commands reported false errors](commands-misreported-success.md)
 - [Concurrent drains moved all copies to one host](concurrent-drains.md)
 - [A new host refused its corrected cluster.toml](corrected-new-host-is-refused.md)
 - [The coverage did not end at the configured latitude](coverage-ended-at-cell-centres.md)
@@ -222,9 +230,12 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [`status` was healthy before a restarted voter had rejoined](healthy-before-a-voter-rejoined.md)
 - [Healthy before a replacement was complete (operator-8)](incomplete-replacement.md)
 - [A host with other settings joined the cluster (operator-3)](mismatched-settings.md)
+- [Moderation commands failed after the loss of plane 0](moderation-needed-the-first-satellites.md)
 - [`zimra up` overwrote an edited `cluster.toml` (operator2-7)](overwritten-configuration.md)
+- [`recover --all` exited with 0 while a cell was unavailable](recover-all-skipped-groups.md)
 - [A replaced machine was accepted again (operator-10)](replaced-host-returns.md)
 - [A replaced machine accepted peers](replaced-machine-accepted-peers.md)
+- [`retire` banned every copy of a stopped cell's archive](retire-lost-a-stopped-cells-archive.md)
 - [An owner that returned from a cutoff omitted the names of healthy cells](returning-owner-omits-names.md)
 - [A request's deadline marked a healthy cell as unreachable](short-timeout-marked-a-cell.md)
 - [The status hid why a connection was refused](status-hid-the-cause-of-a-refusal.md)

@@ -16,8 +16,8 @@ advises a new directory.
 Refusing peers does not suffice for the id key, because an isolated satellite still answers 401 to a token that it cannot decrypt. So the
 directory records a hash of the key, and `up` on a new directory first asks one satellite of each other host.
 
-**Limits.** A host with a wrong id key does start if its directory has no recorded key, and either it has data of an earlier version, no
-other host answers, or `zimra node` starts it. It is then refused and listed. `phase_offsets` and a `handoff_stride` that is not fixed are
+**Limits.** A host with a wrong id key does start if its directory has no recorded key, and no
+other host answers. It is then refused and listed. `phase_offsets` and a `handoff_stride` that is not fixed are
 not compared: the manual permits changing them one host at a time, and a difference only moves leases.
 
 **Rejected.** One hash of everything cannot name the key. Refusing to start on any mismatch would stop the right hosts if the wrong one

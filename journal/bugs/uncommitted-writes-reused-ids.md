@@ -45,5 +45,4 @@ The two tests that match `that_a_crash_kept` fail without this. `recovery_keeps_
 | The holder writes a command to its own disk only after another voter has synced it | Built, in about 15 lines of `write_entries`, and not kept. Both expected failures passed, and so did the simulator's tests. But every write then takes two syncs in series, and five tests of the engine failed, among them the limits on a write's latency with a stalled follower and during a handoff. By reading, it also leaves the bug for a crashed learner, and for a holder that crashes during its transfer. |
 
 **The audit's probe changed with this.** It copied a running holder's directory right after a send, and expected that message to keep its number in a recovery from the copy. After a power loss no design can do that
-and keep numbers unique, without a second sync in each send. The probe now stores one more write before the copy, so it no longer asserts this of a holder's very last write.
-An unsynced write of the commit index before each acknowledgement would keep the number after a mere crash of the process. It was not built, because it adds a system call to each commit round.
+and keep numbers unique, without a second sync in each send. The probe stored one more write before the copy, until [a crash of the process kept the number](crash-renumbered-last-writes.md).

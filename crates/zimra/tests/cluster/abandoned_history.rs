@@ -88,7 +88,8 @@ fn report_id_from_before_a_restore_names_no_new_report() {
     environment.expect_success("backup backup");
     let mut earlier_ids = Vec::new();
     for _ in 0..3 {
-        let post_id = get_text(&author.post("/v1/posts", "", json!({"text": "text"})), "post_id");
+        let post_id =
+            get_text(&author.post("/v1/posts", "post", json!({"text": "text"})), "post_id");
         reporter.post("/v1/reports", "", json!({"post_id": post_id, "reason": "spam"}));
         for id in &earlier_ids {
             for option in ["", "--delete"] {

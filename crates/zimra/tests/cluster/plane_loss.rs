@@ -103,7 +103,7 @@ fn recovery_from_a_killed_holder_keeps_the_number_of_its_last_message() {
     let Fixture { server: _server, user, mut conversation, environment, .. } = Fixture::new();
     let cell = environment.get_lagos_status();
     let (holder, replicas) = (&cell["owner"], list_replica_ids(&cell));
-    conversation.send_message(&user);
+    let message = conversation.send_message(&user);
     for replica in [holder].into_iter().chain(cell["replicas"].as_array().unwrap()) {
         send_signal(replica["pid"].as_u64().unwrap(), Signal::STOP);
     }
@@ -116,6 +116,7 @@ fn recovery_from_a_killed_holder_keeps_the_number_of_its_last_message() {
     });
     environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
     conversation.check_history(&user);
+    assert_eq!(user.get("/v1/conversations")["items"][0]["last_sequence"], message["sequence"]);
 }
 
 #[test]
