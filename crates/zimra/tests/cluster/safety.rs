@@ -114,7 +114,8 @@ fn moderation_needs_no_particular_satellite() {
     for id in 0..5 {
         environment.expect_success(&format!("fault kill --satellite {id} --duration-ms 600000"));
     }
-    environment.expect_success("reports list");
+    // Only a satellite can tell that, and it needs no group.
+    environment.expect_error("take-down --post-id AAAAAAAAAAAAAAAAAAAAAA", "names nothing");
 }
 
 #[test]
