@@ -13,15 +13,20 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A forwarded address with a port was ignored](forwarded-address-with-a-port.md)
 - [A suspended member was a group's only admin, and titles bypassed a block](group-without-an-active-admin.md)
 - [A guesser locked out everybody behind the same proxy](guesser-behind-a-proxy.md)
+- [Each handoff reset the limit on searches](handoff-reset-the-search-limit.md)
 - [A deleted account with 10,000 follows stayed in follower counts for 25 s](many-follows-ended-slowly.md)
+- [A recovery deleted an account whose sign-up was interrupted](recovery-deleted-its-account.md)
 - [A refused sign-in opened a session later](refused-sign-in-opens-a-session.md)
+- [A repeat from another session or at another hash cost revived a recovery code](repeat-revived-a-recovery-code.md)
 - [The repeats of a deletion failed other accounts' sign-ins](repeated-deletion-failed-sign-ins.md)
+- [A password change with a former key ended no recovery code](reused-key-reused-a-salt.md)
 - [Revocations without effect stored records at any rate](revocations-bypassed-the-write-limit.md)
 - [A revoked token used its owner's allowance of reads](revoked-token-used-the-allowance.md)
 - [One sign-in opened two sessions](sign-in-applied-twice.md)
 - [A replaced holder passed the write of a revoked token to another cell](stale-holder-passed-a-write-on.md)
 - [A replaced holder stored the write of a revoked token in its own cell](stale-holder-passed-a-write-to-its-successor.md)
 - [A starved machine completed no sign-in](starved-sign-ins.md)
+- [A cell's data, the id key and a guessed key revealed a token](stored-hash-revealed-tokens.md)
 - [A write that a suspension refused succeeded after the reinstatement](suspension-refusal-was-forgotten.md)
 
 ## Archive, disks and erasure
@@ -90,6 +95,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [`unread_count` was wrong beyond 256 deletions, and for old rows](moved-exclusions.md)
 - [A display name went backward while its cell counted as unreachable](name-went-backward-behind-a-mark.md)
 - [`unsafe impl Send for NodeCore` rested on a comment (K25)](node-core-is-send-by-assertion.md)
+- [An empty caption, long emoji and a mute until the year 9999 got 400](ordinary-input-was-refused.md)
 - [An own message stayed unread](own-message-stayed-unread.md)
 - [Paging through old conversations evicted the newest previews](paging-evicted-the-newest-previews.md)
 - [A queued send counted read messages as unread](queued-send-missed-the-read-position.md)
@@ -100,6 +106,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A title went backward, and a former member read a later one](title-went-backward.md)
 - [A read revealed `unread_count` before its recount had finished](unfinished-recount.md)
 - [A change to a group, or an own message, counted as unread](unread-changes.md)
+- [A wrong wall clock erased a mute](wall-clock-erased-a-mute.md)
+- [A wrong wall clock refused the edit of a new message](wall-clock-refused-an-edit.md)
 
 ## Event streams
 
@@ -309,8 +317,10 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [The repeat of an applied deletion stayed refused after a suspension](applied-write-refused-after-a-suspension.md)
 - [A copy of a refused write took effect later](forgotten-refusals.md)
 - [A refused write with a key of the future affected other writes](future-key-shared-a-watermark.md)
+- [A key was accepted with other content](key-accepted-other-content.md)
 - [A refused request had stored its write](refused-but-stored.md)
 - [The repeat of a refused deletion got 204](refused-deletion-got-204.md)
+- [A repeat shared a private read position](repeat-shared-a-private-position.md)
 - [A repeat had another result](unrecognized-repeats.md)
 - [A refused write gave up after half of its retry period](write-gave-up-early.md)
 

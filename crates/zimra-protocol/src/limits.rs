@@ -80,7 +80,7 @@ pub const MAX_EDIT_AGE: Duration = Duration::from_secs(15 * 60);
 /// The conversations of one update of positions.
 pub const MAX_POSITION_UPDATES: usize = 100;
 /// The emoji of a reaction.
-pub const EMOJI_BYTES: RangeInclusive<usize> = 1..=32;
+pub const EMOJI_BYTES: RangeInclusive<usize> = 1..=64;
 
 /// Fails unless an account that has `stream_count` event streams may open another.
 pub fn check_stream_count(stream_count: usize) -> Result<(), Error> {

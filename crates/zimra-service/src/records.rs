@@ -98,7 +98,11 @@ impl Service {
                     };
                     match lookup {
                         KeyLookup::Found(sequence, original) => {
-                            original.check_retry(&record)?;
+                            original.check_retry(&record).or_else(|_| {
+                                let state =
+                                    self.host.peek_cell(cell).ok_or(ErrorCode::NotHolder)?;
+                                state.streams.check_retry(stream, &original, &record)
+                            })?;
                             return Ok(StoredRecord { sequence, record: original, receipt });
                         }
                         KeyLookup::AbsentThrough(sequence) => checked_sequence = sequence,

@@ -34,6 +34,7 @@ pub enum Command {
     Push(push::Command),
     Engagement(engagement::Command),
     Moderation(crate::moderation::Command),
+    Exclusive(crate::ExclusiveWrite),
 }
 
 impl Command {
@@ -42,6 +43,7 @@ impl Command {
         match codec::decode(encoding)? {
             Self::Keyed(KeyedWrite { command, .. })
             | Self::Recorded(RecordedWrite { command, .. }) => command.decode().map(drop),
+            Self::Exclusive(exclusive) => exclusive.write.command.decode().map(drop),
             _ => Ok(()),
         }
     }

@@ -15,6 +15,7 @@ mod command;
 #[cfg(feature = "defects")]
 pub mod defects;
 pub mod engagement;
+mod exclusive_write;
 #[cfg(test)]
 mod golden_tests;
 mod keyed_write;
@@ -38,6 +39,7 @@ use zimra_protocol::prefetch;
 
 pub use clock::{AdvanceClock, CellClock};
 pub use command::{Applied, Command, Effect, Effects, Outcome};
+pub use exclusive_write::{ConflictSource, ExclusiveWrite};
 pub use keyed_write::KeyedWrite;
 pub use prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch, prefetch_value, prefetch_values};
 pub use recorded_write::{AppendCommand, RecordedWrite};

@@ -1,8 +1,8 @@
 //! [`RecordedWrite`]: gives every copy of a request the result of the first, at any age.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::Error;
 use zimra_protocol::codec::Encoded;
+use zimra_protocol::{Error, ErrorCode};
 
 use crate::streams::{Append, AppendOutcome, ResultKind, ResultLookup, ResultQuery, WriteResult};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 /// The command of a request that has an idempotency key, with the name of its result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordedWrite {
-    query: ResultQuery,
+    pub(crate) query: ResultQuery,
     pub(crate) command: Encoded<Command>,
 }
 
@@ -97,6 +97,17 @@ fn apply_once(
             .map_err(Error::into_final)?;
         return Ok(Outcome::Accounts(accounts::Outcome::OpenSession(number)));
     }
+    if let Command::Accounts(accounts::Command::PinHashInputs(accounts::PinHashInputs(inputs))) =
+        command
+    {
+        let inputs = if let Some(WriteResult::HashInputs(pinned)) = earlier {
+            pinned
+        } else {
+            state.streams.push_result(&query, &WriteResult::HashInputs(inputs));
+            inputs
+        };
+        return Ok(Outcome::Accounts(accounts::Outcome::PinHashInputs(inputs)));
+    }
     if let Some(earlier) = earlier {
         return earlier.check_refusal().map(|()| Outcome::Repeated);
     }
@@ -110,9 +121,15 @@ fn apply_once(
             .inspect(|_| state.streams.push_success(query));
     }
     let keeps_success = query.get_kind() == ResultKind::Refusals && !omits_success(&command);
-    let outcome = (state.dispatch_command(command, effects))
-        .map_err(|error| state.streams.push_error(&query, error))?;
-    if query.get_kind() == ResultKind::Changes {
+    let has_v0_7 = state.clock.get_rules() >= Rules::V0_7;
+    let is_unsafe_to_repeat = query.get_kind() == ResultKind::Changes
+        || (has_v0_7 && messaging::withholds_position(state, &command));
+    let outcome = state.dispatch_command(command, effects).map_err(|error| match error.code {
+        // A closed session never reopens, and another one may repeat the write.
+        ErrorCode::Unauthenticated if has_v0_7 => error,
+        _ => state.streams.push_error(&query, error),
+    })?;
+    if is_unsafe_to_repeat {
         state.streams.push_result(&query, &WriteResult::Accepted);
     } else if keeps_success {
         state.streams.push_success(query);
@@ -143,7 +160,7 @@ fn omits_success(command: &Command) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::{AccountKey, CellId, ErrorCode, IdempotencyKey, Timestamp};
+    use zimra_protocol::{AccountKey, CellId, IdempotencyKey, Timestamp};
 
     use super::*;
 

@@ -81,6 +81,8 @@ pub struct CellState {
     pub removed_reply_links: Table<publishing::ReplyLink, ()>,
     /// By partition and end of a range of lost archive versions, its start. A former holder can still have its erasures.
     pub lost_batch_starts: Table<(u32, u64), u64>,
+    /// The messages that can still be edited.
+    pub edit_windows: messaging::EditWindows,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -154,6 +156,8 @@ checkpoint_fields!(CellState {
     messaging.inboxes.withheld.recounts,
     lost_batch_starts,
     uncached_counts,
+    edit_windows,
+    streams.has_all_read_sequences,
 });
 
 impl CellState {
@@ -188,6 +192,7 @@ impl CellState {
             uncached_counts: Default::default(),
             removed_reply_links: Table::default(),
             lost_batch_starts: Table::default(),
+            edit_windows: Default::default(),
         }
     }
 
@@ -229,7 +234,7 @@ impl CellState {
     /// Decodes the command within another. The nesting has one level, which bounds the recursion.
     pub(crate) fn unwrap_command(&self, command: &Encoded<Command>) -> Result<Command, Error> {
         match self.require_command(command.decode()) {
-            Command::Keyed(_) | Command::Recorded(_) => {
+            Command::Keyed(_) | Command::Recorded(_) | Command::Exclusive(_) => {
                 Err(Error::new(ErrorCode::Internal, "the wrapped command is invalid"))
             }
             command => Ok(command),
@@ -270,6 +275,9 @@ impl CellState {
                 accounts::import_batch(self, &batch)?;
                 publishing::import_batch(self, &batch)?;
                 messaging::import_batch(self, &batch)?;
+                if self.clock.get_rules() >= crate::Rules::V0_7 && !batch.conversations.is_empty() {
+                    self.edit_windows.admit_undated_messages();
+                }
                 Ok(Outcome::Imported)
             }
             Command::SkipLostNumbers => {
@@ -287,8 +295,10 @@ impl CellState {
             Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),
+            Command::Exclusive(write) => write.apply_command(self, effects),
             Command::AdvanceClock(command) => {
                 clock::advance_clock(self, command);
+                self.edit_windows.advance_time(self.clock.get_time());
                 crate::moderation::expire_reports(self);
                 Ok(Outcome::ClockAdvanced)
             }

@@ -291,6 +291,7 @@ type RenderComposer = (
 	placeholder: string,
 	buttonLabel: string,
 	handleText: (text: string, files?: StoredFile[]) => void,
+	acceptsEmptyText?: () => boolean,
 ) => HTMLFormElement;
 
 type RenderPendingEntries = (

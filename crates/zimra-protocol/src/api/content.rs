@@ -12,6 +12,9 @@ use super::Operation;
 macro_rules! declare_writes {
     ($request:ident { reads: $($read:ident),+; $($write:ident $fields:tt => $content:expr,)+ }) => {
         impl $request {
+            /// The names of the variants that are writes.
+            pub const WRITE_NAMES: &[&str] = &[$(stringify!($write)),+];
+
             pub(super) fn is_write(&self) -> bool {
                 !matches!(self, $(Self::$read { .. })|+)
             }

@@ -102,7 +102,7 @@ pub struct SendOptions {
     /// The earlier record of the conversation that the message quotes.
     pub reply_to_sequence: Option<u64>,
     /// The last record that the sender has read. The send then raises the read position only that
-    /// far, and otherwise to the new message. A repeat may have another value.
+    /// far, and otherwise to the new message.
     pub read_sequence: Option<u64>,
     /// Files that the sender has uploaded for messages. With any, the text may be empty.
     pub attachments: Vec<Attachment<MediaId>>,

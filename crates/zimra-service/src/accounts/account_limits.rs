@@ -5,13 +5,16 @@
 
 use std::time::Duration;
 
+use zimra_config::RateLimit;
 use zimra_protocol::{AccountKey, CellId, Error};
+use zimra_social::Rules;
 use zimra_social::accounts::{AccountLimit, SaveBucket};
 
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const SEARCH_LIMIT: RateLimit = RateLimit { per_second: 2.0, burst: 30 };
 
 /// Takes a token from a bucket of `account`, whose cell this worker holds, or returns `RateLimited`.
 pub(crate) fn take_account_token(
@@ -22,12 +25,14 @@ pub(crate) fn take_account_token(
     let rate = match limit {
         AccountLimit::Writes => service.cluster.limits.account_writes,
         AccountLimit::NewConversations => service.cluster.limits.account_new_conversations,
+        AccountLimit::Searches => SEARCH_LIMIT,
     };
     let now = service.host.get_time().monotonic;
     let bucket = service.accounts.buckets.take_token((account, limit), rate, now)?;
     let full_time_us = bucket.get_full_time_us();
     if !bucket.is_full((now + SAVE_INTERVAL).0)
         && full_time_us % (SAVE_INTERVAL.as_micros() as u64) < to_bucket_rate(rate).interval_us
+        && (limit != AccountLimit::Searches || service.has_rules(account.cell, Rules::V0_7))
         && let Some(time) =
             service.host.peek_cell(account.cell).map(|it| service.get_cell_time(&it))
     {

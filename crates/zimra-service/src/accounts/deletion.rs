@@ -15,8 +15,8 @@ use zimra_social::accounts::{DeleteAccount, EraseAccountData, RecordErasure};
 use zimra_social::moderation::CloseAccount;
 use zimra_social::streams::ResultKind;
 
+use super::confirmations::{Confirmation, confirm_password};
 use super::decrypt_session;
-use super::passwords::{get_confirmation_hash, hash_confirmation, verify_password};
 use crate::messaging::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
 use crate::steps::{STEP_ITEM_COUNT, run_jobs};
 use crate::writes::{Caller, WriteId, WriteOperation};
@@ -56,8 +56,9 @@ impl<'a> WriteOperation<'a> for AccountDeletion<'a> {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Caller { service, account, session_number, .. } = caller;
-        let (check, _) = verify_password(service, self.0, get_confirmation_hash(caller)?).await?;
-        let id = id.with_content(&(session_number, hash_confirmation(caller, self.0).await?));
+        let Confirmation { check, hash, first_session_number } =
+            confirm_password(caller, &id, self.0).await?;
+        let id = id.with_content(&(first_session_number, hash));
         service.advance_clock(account.cell);
         service
             .propose_write(&id, DeleteAccount { index: account.index, session_number, check })

@@ -1,21 +1,17 @@
 //! Finds many accounts in one request: by their ids or handles, or by the start of a handle.
 
 use futures::future::try_join_all;
-use zimra_config::RateLimit;
 use zimra_protocol::api::{AccountSummary, Page};
 use zimra_protocol::limits::{MAX_LOOKUP_HANDLES, MAX_PAGE_ITEMS, MAX_SEARCH_RESULTS};
 use zimra_protocol::{AccountId, AccountKey, Error};
+use zimra_social::accounts::AccountLimit;
 
 use crate::Service;
 use crate::validation::{check_item_count, create_field_error, normalize_handle};
 
-/// For the reads of one account that each call many directory shards or cells.
-const SEARCH_LIMIT: RateLimit = RateLimit { per_second: 2.0, burst: 30 };
-
-/// Counts such a read of `reader`, or returns `RateLimited`.
+/// Counts a read of `reader` that calls many directory shards or cells, or returns `RateLimited`.
 pub(crate) fn take_search_token(service: &Service, reader: AccountKey) -> Result<(), Error> {
-    let now = service.host.get_time().monotonic;
-    service.accounts.searches.take_token(reader, SEARCH_LIMIT, now).map(drop)
+    super::take_account_token(service, reader, AccountLimit::Searches)
 }
 
 pub(super) async fn search_accounts(

@@ -2,6 +2,7 @@
 
 mod account_limits;
 mod authentication;
+mod confirmations;
 mod deletion;
 mod lookups;
 mod passwords;
@@ -39,7 +40,7 @@ use passwords::PasswordChange;
 use profiles::ProfileUpdate;
 use rate_limiter::RateLimiter;
 pub(crate) use recovery_codes::issue_code;
-use recovery_codes::{CheckCode, CodeCreation, CommitRecovery};
+use recovery_codes::{CheckCode, CodeCreation, CommitRecovery, GetRecoveredHash};
 pub(crate) use sessions::list_sessions;
 use sessions::{CommitSignIn, SessionRevocation, SignInSource};
 pub(crate) use settings::build_settings;
@@ -54,7 +55,6 @@ use crate::{Service, messaging, push};
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
-    searches: RateLimiter<AccountKey>,
     buckets: RateLimiter<(AccountKey, AccountLimit)>,
     sign_ups: SignUpBuckets,
     failing_erasures: deletion::FailingErasures,
@@ -102,6 +102,7 @@ define_cell_calls! {
             service.propose_command(cell, call.clone()).await
         },
         FindBlocks -> Vec<BlockPair> = crate::block_filter::find_blocks(service, call),
+        GetRecoveredHash -> PasswordHash = recovery_codes::get_recovered_hash(service, cell, call),
     }
 }
 

@@ -20,6 +20,7 @@ use zimra_social::accounts::{
 };
 
 use super::GetPasswordHash;
+use super::confirmations::{Confirmation, confirm_password, throttle_repeat};
 use super::rate_limiter::to_bucket_rate;
 use crate::Service;
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -50,7 +51,7 @@ pub(super) async fn hash_password(
 }
 
 /// Hashes `password` with the salt and cost of `parameters`.
-async fn compute_hash(
+pub(super) async fn compute_hash(
     service: &Service,
     password: Password,
     parameters: PasswordHash,
@@ -100,9 +101,12 @@ fn compare_forms(password: &str, expected: PasswordHash) -> Result<(bool, [u8; 3
     let mut forms = vec![password.nfc().collect(), password.to_owned(), password.nfd().collect()];
     forms.dedup();
     let normalized_output = compute_output(&forms[0], expected)?;
-    let mut is_correct = normalized_output.ct_eq(&expected.output).into();
+    let verifier = expected.to_verifier().output;
+    let is_match =
+        |output| PasswordHash { output, ..expected }.to_verifier().output.ct_eq(&verifier).into();
+    let mut is_correct = is_match(normalized_output);
     for form in &forms[1..] {
-        is_correct = is_correct || compute_output(form, expected)?.ct_eq(&expected.output).into();
+        is_correct = is_correct || is_match(compute_output(form, expected)?);
     }
     Ok((is_correct, normalized_output))
 }
@@ -133,29 +137,12 @@ pub(super) fn get_confirmation_hash(caller: Caller<'_>) -> Result<PasswordHash, 
     require_hash(account)
 }
 
-fn require_hash(account: &Account) -> Result<PasswordHash, Error> {
+pub(super) fn require_hash(account: &Account) -> Result<PasswordHash, Error> {
     Ok(*account.password.as_deref().ok_or(ErrorCode::InvalidCredentials)?)
 }
 
 fn get_failure_rate(service: &Service) -> BucketRate {
     to_bucket_rate(service.cluster.limits.account_failed_logins)
-}
-
-/// A retry derives the same salt, so a request's stored hash can cover an Argon2id output. A fast
-/// hash of the password itself would speed up an offline attack.
-fn derive_salt(Caller { service, account, key, .. }: Caller<'_>) -> [u8; 16] {
-    let hash_key =
-        |key| hash_value(&(service.shared.cipher.encrypt_original_account(account), key));
-    key.map_or_else(|| service.generate_random_bytes(), hash_key)
-}
-
-/// Returns what the cell remembers of a request that it refuses for a wrong `password`. That password
-/// may be the right one when a late copy arrives. The same `key` with another one is a new request.
-pub(super) async fn hash_confirmation(
-    caller: Caller<'_>,
-    password: &Password,
-) -> Result<PasswordHash, Error> {
-    hash_password(caller.service, password.clone(), derive_salt(caller)).await
 }
 
 pub(super) struct PasswordChange<'a> {
@@ -178,25 +165,29 @@ impl<'a> WriteOperation<'a> for PasswordChange<'a> {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Caller { service, account, session_number, key, .. } = caller;
+        let Confirmation { check, hash: confirmation, first_session_number } =
+            confirm_password(caller, &id, self.current_password).await?;
         let stored_hash = get_confirmation_hash(caller)?;
         let normalized = normalize_new_password(self.password)?;
-        let confirmation = key.map(|_| hash_confirmation(caller, self.current_password));
-        let (password, confirmation, (check, _)) = futures::try_join!(
-            hash_password(service, normalized, derive_salt(caller)),
-            OptionFuture::from(confirmation).map(Option::transpose),
-            verify_password(service, self.current_password, stored_hash),
+        let keyed_hash = key.map(|_| compute_hash(service, normalized.clone(), confirmation));
+        // Codes, verdicts and sign-ins identify a password by its salt, so no key may repeat that.
+        let (password, keyed_hash) = futures::try_join!(
+            hash_password(service, normalized, service.generate_random_bytes()),
+            OptionFuture::from(keyed_hash).map(Option::transpose),
         )?;
-        let write = match key.zip(confirmation) {
-            Some((key, confirmation)) => {
-                let hashes = [password, confirmation, stored_hash];
+        let write = match key.zip(keyed_hash) {
+            Some((key, keyed_hash)) => {
+                let hashes = [keyed_hash, confirmation, stored_hash];
                 Some(self.compute_fingerprint(caller, key, hashes).await?)
             }
             None => None,
         };
+        let password = password.to_stored(service.get_cluster_rules());
         let command =
             ChangePassword { index: account.index, session_number, check, password, write };
         service.advance_clock(account.cell);
-        service.propose_write(&id.with_content(&(session_number, write)), command).await?;
+        let id = id.with_content(&(first_session_number, write));
+        throttle_repeat(caller, service.propose_write(&id, command).await)?;
         Ok(Response::Done)
     }
 }

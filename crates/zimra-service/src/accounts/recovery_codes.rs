@@ -7,18 +7,18 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Credentials, Password, Recovery, Response};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{
-    AccountKey, CellId, Error, IdempotencyKey, RecoveryCode, SessionId, SessionKey, Token,
+    AccountKey, CellId, Error, ErrorCode, IdempotencyKey, RecoveryCode, SessionId, SessionKey,
+    Token,
 };
 use zimra_social::accounts::{
-    CodeHash, CreateRecoveryCode, IssueRecoveryCode, RecoverAccount, WriteFingerprint,
-    create_code_error, is_code_known,
+    CodeHash, CreateRecoveryCode, IssueRecoveryCode, PasswordHash, RecoverAccount,
+    WriteFingerprint, create_code_error, is_code_known,
 };
 use zimra_social::streams::{ResultKind, ResultQuery};
+use zimra_social::{ConflictSource, Rules};
 
-use super::passwords::{
-    get_confirmation_hash, hash_confirmation, hash_password, normalize_new_password,
-    verify_password,
-};
+use super::confirmations::{Confirmation, confirm_password, throttle_repeat};
+use super::passwords::{compute_hash, hash_password, normalize_new_password, require_hash};
 use super::unfinished_sign_ups::claim_if_unfinished;
 use crate::Service;
 use crate::validation::normalize_handle;
@@ -27,6 +27,10 @@ use crate::writes::{Caller, WriteId, WriteOperation};
 /// Fails unless the account with this index knows the code.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckCode(u32, CodeHash);
+
+/// Asks for the password hash of an account that knows the code.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecoveredHash(CheckCode);
 
 /// Asks an account's home cell to recover it, once for this key, and returns the session's number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,12 +59,13 @@ impl<'a> WriteOperation<'a> for CodeCreation<'a> {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Caller { service, account, session_number, .. } = caller;
-        let ((check, _), confirmation) = futures::try_join!(
-            verify_password(service, self.0, get_confirmation_hash(caller)?),
-            hash_confirmation(caller, self.0),
-        )?;
-        let code = RecoveryCode(derive_secret(service, account, "own code", confirmation.output));
-        let id = id.with_content(&("recovery code", session_number, confirmation));
+        let Confirmation { check, hash, first_session_number } =
+            confirm_password(caller, &id, self.0).await?;
+        let code = RecoveryCode(derive_secret(service, account, "own code", hash.output));
+        // A wrong password must count as one, whatever its key is.
+        let conflict_query = check.matched_salt.and(id.to_query(service));
+        let query =
+            id.with_content(&("recovery code", first_session_number, hash)).to_query(service);
         let command = CreateRecoveryCode {
             index: account.index,
             session_number,
@@ -68,7 +73,9 @@ impl<'a> WriteOperation<'a> for CodeCreation<'a> {
             code: code.hash_secret(),
         };
         service.advance_clock(account.cell);
-        service.propose_write(&id, command).await.map(|_| Response::RecoveryCode(code))
+        let (queries, source) = ([query, conflict_query], ConflictSource::KeyRecord);
+        let result = service.propose_exclusive(account.cell, queries, source, command).await;
+        throttle_repeat(caller, result).map(|()| Response::RecoveryCode(code))
     }
 }
 
@@ -95,9 +102,31 @@ pub(super) async fn recover_account(
     let account = service.host.look_up_handle(&handle).await?.ok_or_else(create_code_error)?;
     service.call_cell(account.cell, CheckCode(account.index, code.hash_secret())).await?;
     let key = key.cloned().unwrap_or_else(|| service.generate_key());
-    let password =
-        hash_password(service, password, derive_secret(service, account, "salt", (code, &key)))
-            .await?;
+    let salt = derive_secret(service, account, "salt", (code, &key));
+    let hash = hash_password(service, password.clone(), salt).await?;
+    let result = request_recovery(service, account, code, key.clone(), hash).await;
+    if result.as_ref().is_err_and(|it| it.code == ErrorCode::InvalidCredentials)
+        && service.get_cluster_rules() >= Rules::V0_7
+    {
+        // An accepted copy may have had another cost, and so another token.
+        let call = GetRecoveredHash(CheckCode(account.index, code.hash_secret()));
+        let stored_hash = service.call_cell(account.cell, call).await?;
+        if stored_hash.salt == salt && stored_hash.get_cost() != hash.get_cost() {
+            let hash = compute_hash(service, password, stored_hash).await?;
+            return request_recovery(service, account, code, key, hash).await;
+        }
+    }
+    result
+}
+
+/// Derives the token and the next code from the hash of the new `password`, and commits them.
+async fn request_recovery(
+    service: &Service,
+    account: AccountKey,
+    code: RecoveryCode,
+    key: IdempotencyKey,
+    password: PasswordHash,
+) -> Result<Recovery, Error> {
     let derive_result = |name| derive_secret(service, account, name, (code, &key, password.output));
     let next_code = RecoveryCode(derive_result("next code"));
     let mut token = Token { session_id: SessionId([0; 16]), secret: derive_result("token") };
@@ -105,7 +134,7 @@ pub(super) async fn recover_account(
         index: account.index,
         code: code.hash_secret(),
         next_code: next_code.hash_secret(),
-        password,
+        password: password.to_stored(service.get_cluster_rules()),
         token_hash: token.hash_secret(),
         now: service.host.get_time().wall,
     };
@@ -124,6 +153,15 @@ pub(super) fn check_code(
     is_code_known(&*service.host.read_cell(cell)?, index, code)
         .then_some(())
         .ok_or_else(create_code_error)
+}
+
+pub(super) fn get_recovered_hash(
+    service: &Service,
+    cell: CellId,
+    GetRecoveredHash(check): &GetRecoveredHash,
+) -> Result<PasswordHash, Error> {
+    check_code(service, cell, check)?;
+    require_hash(service.host.read_cell(cell)?.accounts.require_account(check.0)?)
 }
 
 pub(super) async fn commit_recovery(

@@ -86,7 +86,8 @@ pub(super) async fn sign_up(
     let hash = hash_password(service, new_password, service.generate_random_bytes());
     let (hash, ()) = futures::try_join!(hash, service.host.create_cell(cell))?;
     let now = service.host.get_time().wall;
-    let command = CreateAccount { handle: handle.clone(), password: hash, now };
+    let stored_hash = hash.to_stored(service.get_cluster_rules());
+    let command = CreateAccount { handle: handle.clone(), password: stored_hash, now };
     // A handoff restarts the handler, which waits for the directory twice. The request has the time.
     let options = CallOptions::default();
     let options = CallOptions { timeout: 2 * options.timeout, ..options };
@@ -173,8 +174,9 @@ async fn sign_in_to_account(
     let hash = service.call_cell(account.cell, call).await?;
     let (check, normalized_hash) = verify_password(service, password, hash).await?;
     let credentials = open_session(service, source, account, check, normalized_hash).await?;
-    if normalized_hash != hash {
-        let command = NormalizePassword { index: account.index, password: normalized_hash };
+    if normalized_hash.to_verifier() != hash.to_verifier() {
+        let password = normalized_hash.to_stored(service.get_cluster_rules());
+        let command = NormalizePassword { index: account.index, password };
         // The next sign-in makes up for a failure.
         drop(service.call_cell(account.cell, command).await);
     }
@@ -182,6 +184,7 @@ async fn sign_in_to_account(
 }
 
 /// Every execution of a request derives the same token, from the `hash` of the password that it has.
+/// The cell stores only a verifier of that hash, so its data and the id key do not reveal the token.
 async fn open_session(
     service: &Service,
     source: SignInSource<'_>,

@@ -19,9 +19,8 @@ const MAX_SIGN_UP_COUNT: usize = 1024;
 pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
     let indexes = state.unfinished_sign_ups.iter().take(MAX_SIGN_UP_COUNT);
     let sign_ups = Vec::from_iter(indexes.filter_map(|(&index, ())| {
-        let account = state.accounts.get(index)?;
-        let password = **account.password.as_ref()?;
-        Some((AccountKey { cell: state.cell, index }, account.handle.clone(), password))
+        let account = state.accounts.get(index).filter(|it| it.password.is_some())?;
+        Some((AccountKey { cell: state.cell, index }, account.handle.clone()))
     }));
     if !sign_ups.is_empty() {
         let cell = state.cell;
@@ -29,8 +28,8 @@ pub(crate) fn finish_sign_ups(service: &Service, state: &CellState) {
             if service.host.record_progress(cell).await.is_err() {
                 return;
             }
-            let finish = async |(account, handle, password): (_, Box<str>, _)| {
-                drop(finish_sign_up(&service, account, &handle, password).await);
+            let finish = async |(account, handle): (_, Box<str>)| {
+                drop(finish_sign_up(&service, account, &handle).await);
             };
             stream::iter(sign_ups).for_each_concurrent(STEP_ITEM_COUNT, finish).await;
         });
@@ -51,23 +50,13 @@ pub(super) async fn claim_if_unfinished(
     service: &Service,
     account: AccountKey,
 ) -> Result<(), Error> {
-    let password = {
-        let state = service.host.read_cell(account.cell)?;
-        let is_unfinished = state.unfinished_sign_ups.contains_key(&account.index);
-        let account = state.accounts.get(account.index).filter(|_| is_unfinished);
-        account.and_then(|it| it.password.as_deref().copied())
-    };
+    let password = service.host.read_cell(account.cell)?.find_sign_up_hash(account.index);
     let Some(password) = password else { return Ok(()) };
     claim_account(service, account, password).await
 }
 
-async fn finish_sign_up(
-    service: &Service,
-    account: AccountKey,
-    handle: &str,
-    password: PasswordHash,
-) -> Result<(), Error> {
-    claim_account(service, account, password).await?;
+async fn finish_sign_up(service: &Service, account: AccountKey, handle: &str) -> Result<(), Error> {
+    claim_if_unfinished(service, account).await?;
     let owns_handle = service.host.claim_handle(handle, account).await? == account;
     let command = FinishSignUp { index: account.index, owns_handle };
     service.propose_in_background(account.cell, command).await

@@ -34,6 +34,16 @@ impl Service {
         start.map_or(committed_time, |(time, start)| committed_time.max(time + (now - start)))
     }
 
+    /// Returns whether this worker's state of `cell` has at least `rules`.
+    pub(crate) fn has_rules(&self, cell: CellId, rules: Rules) -> bool {
+        self.host.peek_cell(cell).is_some_and(|state| state.clock.get_rules() >= rules)
+    }
+
+    /// Returns the newest rules whose formats every satellite decodes.
+    pub(crate) fn get_cluster_rules(&self) -> Rules {
+        Rules::from_release(self.host.get_slots().get_release())
+    }
+
     /// Proposes the current time of `cell`, which later commands of this worker then see.
     pub(crate) fn advance_clock(&self, cell: CellId) {
         if let Some(time) = self.host.peek_cell(cell).map(|state| self.get_cell_time(&state)) {
@@ -49,6 +59,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     service.clock.lease_starts.borrow_mut().insert(cell, start);
     raise_rules(service, cell, clock);
     if let Some(state) = service.host.peek_cell(cell) {
+        crate::accounts::finish_sign_ups(service, &state);
         crate::media::start_expiry(service, &state);
     }
     if !service.clock.is_ticking.replace(true) {
@@ -65,8 +76,7 @@ fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
 
 /// The rules of a new release wait until its upgrade is finalized.
 fn find_rules_change(service: &Service, clock: CellClock) -> Option<SetRules> {
-    let rules = (clock.get_rules() < Rules::CURRENT)
-        .then(|| Rules::from_release(service.host.get_slots().get_release()))?;
+    let rules = (clock.get_rules() < Rules::CURRENT).then(|| service.get_cluster_rules())?;
     (clock.get_rules() < rules).then_some(SetRules(rules))
 }
 
@@ -89,11 +99,11 @@ async fn advance_lagging_clocks(service: Service) {
     while !lease_starts.borrow().is_empty() {
         service.wait_for_expiry_tick().await;
         for state in lease_starts.borrow().keys().filter_map(|&cell| service.host.peek_cell(cell)) {
-            let lag = service.get_cell_time(&state) - state.clock.get_time();
+            let now = service.get_cell_time(&state);
             raise_rules(&service, state.cell, state.clock);
             crate::accounts::finish_sign_ups(&service, &state);
             crate::media::start_expiry(&service, &state);
-            if lag >= MAX_LAG {
+            if now - state.clock.get_time() >= MAX_LAG || state.edit_windows.needs_time(now) {
                 service.advance_clock(state.cell);
             }
         }

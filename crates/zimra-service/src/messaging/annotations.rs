@@ -6,17 +6,20 @@ use zimra_protocol::api::Receipt;
 use zimra_protocol::api::Response;
 use zimra_protocol::limits::EMOJI_BYTES;
 use zimra_protocol::{CellId, ConversationId, ConversationKey, Error, ErrorCode};
+use zimra_social::Rules;
 use zimra_social::messaging::{
     AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RefuseMessage,
-    decode_annotation, encode_content, find_last_edit_sequence, get_reach, is_edit_of,
-    is_live_message, is_outdated_error, list_unchecked_recipients,
+    decode_annotation, decode_content, encode_content, find_last_edit_sequence, get_reach,
+    is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
 };
 use zimra_social::streams::{Record, RecordId};
 
+use super::message_parts::list_attachments;
 use super::messages::{AreAllBlocked, build_message, check_peer_if_needed};
 use super::record_cache::cache_record;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
+use crate::media::check_text_with_attachments;
 use crate::names::normalize_name;
 use crate::outbox::check_annotation_capacity;
 use crate::records::StoredRecord;
@@ -56,7 +59,10 @@ impl<'a> WriteOperation<'a> for AnnotationWrite<'a> {
         let membership = Membership::from_caller(caller, id)?;
         let content = match annotation {
             Annotation::Edit(text) => {
-                check_text(text)?;
+                // A holder of 0.6.0 would accept an empty text for any target.
+                if !text.is_empty() || caller.service.get_cluster_rules() < Rules::V0_7 {
+                    check_text(text)?;
+                }
                 Content::Edit { target_sequence, text: text.into() }
             }
             Annotation::Reaction(emoji) => Content::Reaction {
@@ -125,7 +131,14 @@ pub(super) async fn store_annotation(
         service.search_earlier_copies(stream, &record),
     )
     .await?;
-    let target = target.filter(is_live_message).map(|it| (it.sender, it.created_at));
+    let target = target.filter(is_live_message);
+    if let (Content::Edit { text, .. }, Some(target)) = (&content, &target)
+        && target.sender == sender
+        && text.is_empty()
+    {
+        check_text_with_attachments(text, list_attachments(decode_content(target)?.1).len())?;
+    }
+    let target = target.map(|it| (it.sender, it.created_at));
     check_annotation_capacity(service, conversation)?;
     let StoredRecord { sequence, record, receipt } = if is_blocked {
         service.append_record(stream, record, Some(&searches), RefuseMessage).await?

@@ -2,6 +2,7 @@
 
 use zimra_protocol::api::{Attachment, MediaPurpose, MessageDetails, SendOptions};
 use zimra_protocol::{Error, ErrorCode, MediaKey};
+use zimra_social::Rules;
 use zimra_social::messaging::{MessagePart, encode_message};
 use zimra_social::streams::Body;
 
@@ -31,6 +32,13 @@ pub(super) fn encode_send(
         let attachments = decrypt_attachments(caller, MediaPurpose::Message, attachments)?;
         parts.extend(attachments.into_iter().map(MessagePart::Attachment));
     }
+    // The cell's rules never fall, and another cell may have raised its own first.
+    if let Some(sequence) = options.and_then(|it| it.read_sequence)
+        && (caller.service.has_rules(caller.account.cell, Rules::V0_7)
+            || caller.service.get_cluster_rules() >= Rules::V0_7)
+    {
+        parts.push(MessagePart::ReadSequence(sequence));
+    }
     Ok(encode_message(text, &parts))
 }
 
@@ -40,11 +48,13 @@ pub(super) fn build_details(
 ) -> Option<Box<MessageDetails>> {
     let mut details = None::<Box<MessageDetails>>;
     for part in parts {
-        let details = details.get_or_insert_default();
         match part {
-            MessagePart::Quote(sequence) => details.reply_to_sequence = Some(sequence),
+            MessagePart::Quote(sequence) => {
+                details.get_or_insert_default().reply_to_sequence = Some(sequence)
+            }
+            MessagePart::ReadSequence(_) => {}
             MessagePart::Attachment(it) => {
-                details.attachments.push(service.encrypt_attachment(&it))
+                details.get_or_insert_default().attachments.push(service.encrypt_attachment(&it))
             }
         }
     }

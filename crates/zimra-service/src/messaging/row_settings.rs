@@ -2,6 +2,7 @@
 
 use zimra_protocol::api::Response;
 use zimra_protocol::{ConversationId, Error, Timestamp};
+use zimra_social::CellClock;
 use zimra_social::messaging::UpdateRow;
 
 use super::Membership;
@@ -28,7 +29,8 @@ impl<'a> WriteOperation<'a> for RowUpdate<'a> {
         let Self(membership @ Membership { service, caller, conversation }, is_hidden, muted_until) =
             self;
         update_row(membership, 0).await?;
-        let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);
+        // Only a read compares `muted_until` with a wall clock, whose error then ends no mute for good.
+        let (write, now) = (id.get_fingerprint(), CellClock::UNUSED_WALL_TIME);
         let command =
             UpdateRow { index: caller.index, conversation, is_hidden, muted_until, write, now };
         service.propose_write(&id, command).await.map(|_| Response::Done)

@@ -1,8 +1,9 @@
 //! Likes. The liker's cell commits one alone, and calls the author's only if the post is not cached.
 
-use futures::future::try_join;
+use futures::future::try_join3;
 use zimra_protocol::api::{LikeChange, Page, PageQuery, Response};
 use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostId, PostKey, Timestamp};
+use zimra_social::ConflictSource;
 use zimra_social::engagement::{
     Contribution, CountKind, SetLiked, build_like_record, find_recent_like,
 };
@@ -19,6 +20,11 @@ pub(super) struct LikeUpdate {
     is_liked: bool,
 }
 
+/// A fingerprint would add 12 bytes a like to every handoff, so the opposite result shows a conflict.
+fn identify_like(caller: Caller<'_>, post: PostKey, is_liked: bool) -> WriteId {
+    WriteId::new(caller, ResultKind::Changes, |key| (key, "like", post, is_liked))
+}
+
 impl<'a> WriteOperation<'a> for LikeUpdate {
     type Input = (PostId, bool);
     type Identity = WriteId;
@@ -28,9 +34,7 @@ impl<'a> WriteOperation<'a> for LikeUpdate {
         (post_id, is_liked): Self::Input,
     ) -> Result<(Self, WriteId), Error> {
         let post = decrypt_post(caller.service, post_id)?;
-        // A fingerprint would add 12 bytes a like to every handoff.
-        let id = WriteId::new(caller, ResultKind::Changes, |key| (key, "like", post, is_liked));
-        Ok((Self { post, is_liked }, id))
+        Ok((Self { post, is_liked }, identify_like(caller, post, is_liked)))
     }
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
@@ -41,15 +45,19 @@ impl<'a> WriteOperation<'a> for LikeUpdate {
             let post_time = body.and_then(|it| it.decode().ok()).map(|it| it.created_at);
             Ok((post_time, look_up_like(service, account, post, post_time).await?))
         };
-        // Each of the three may take round trips to distant satellites.
-        let ((post_time, mut lookup), query) =
-            try_join(read_post_and_like, service.search_archived_result(&id)).await?;
+        let ids = [id, identify_like(caller, post, !is_liked)];
+        let [search, opposite_search] = ids.each_ref().map(|it| service.search_archived_result(it));
+        // Each of the four may take round trips to distant satellites.
+        let ((post_time, mut lookup), query, opposite_query) =
+            try_join3(read_post_and_like, search, opposite_search).await?;
         loop {
             let (was_liked, checked_sequence) = lookup;
             let (index, now) = (account.index, service.host.get_time().wall);
             let command =
                 SetLiked { index, post, post_time, is_liked, was_liked, checked_sequence, now };
-            match service.propose_with_query(account.cell, query.clone(), command).await {
+            let (queries, source) =
+                ([query.clone(), opposite_query.clone()], ConflictSource::OppositeWrite);
+            match service.propose_exclusive(account.cell, queries, source, command).await {
                 Err(error)
                     if error.code == ErrorCode::Unavailable
                         && is_outdated(service, account, checked_sequence) =>

@@ -6,6 +6,7 @@ use zimra_protocol::api::{
     AccountSummary, Notification, NotificationPage, Page, PageQuery, Response,
 };
 use zimra_protocol::{AccountKey, CursorKind, Error};
+use zimra_social::ConflictSource;
 use zimra_social::engagement::{MarkNotificationsRead, StoredNotification, count_unread_records};
 use zimra_social::streams::{ResultKind, StreamKey};
 
@@ -83,6 +84,12 @@ impl<'a> WriteOperation<'a> for NotificationRead {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let command = MarkNotificationsRead { index: caller.account.index, sequence: self.0 };
-        caller.service.propose_write(&id, command).await.map(|_| Response::Done)
+        let Caller { service, account, .. } = caller;
+        let key_id = WriteId::new(caller, ResultKind::Changes, |key| (key, "notifications"));
+        let queries = [id, key_id].map(|it| it.to_query(service));
+        service
+            .propose_exclusive(account.cell, queries, ConflictSource::KeyRecord, command)
+            .await?;
+        Ok(Response::Done)
     }
 }

@@ -197,7 +197,10 @@ impl Host for TestHost {
         ready(Ok(())).boxed_local()
     }
 
-    fn claim_account(&self, _: AccountKey, _: u64) -> Pending<()> {
+    fn claim_account(&self, account: AccountKey, sign_up: u64) -> Pending<()> {
+        // The node core would delete the account.
+        let claimed = self.world.claimed_accounts.borrow_mut().insert(account, sign_up);
+        assert!(claimed.is_none_or(|it| it == sign_up), "another sign-up has claimed {account:?}");
         ready(Ok(())).boxed_local()
     }
 

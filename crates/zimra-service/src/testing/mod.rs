@@ -237,6 +237,20 @@ impl TestCluster {
         self.world.has_old_rules.set(has_old_rules);
     }
 
+    /// Restarts the access satellite and the holder of `cell` with another `iteration_count`.
+    pub(crate) fn change_hash_cost(&self, cell: CellId, iteration_count: u32) {
+        Arc::make_mut(&mut self.world.config.borrow_mut()).password_hash.iteration_count =
+            iteration_count;
+        let successor = self.world.select_satellite();
+        [SatelliteId(0), successor].into_iter().for_each(|it| self.restart_satellite(it));
+        self.move_lease_to(cell, successor);
+    }
+
+    /// Tells every worker that the cluster may use the formats of `release`.
+    pub(crate) fn set_release(&self, release: u32) {
+        self.world.slots.replace(Arc::new(zimra_protocol::SlotTable::from_release(release)));
+    }
+
     pub(crate) fn empty_hedge_budget(&self) {
         self.world.is_hedge_budget_empty.set(true);
     }

@@ -70,6 +70,7 @@ pub(super) struct World {
     pub(super) push_sender: Arc<crate::MemoryPushSender>,
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
+    pub(super) claimed_accounts: RefCell<BTreeMap<AccountKey, u64>>,
     /// The cell whose previous holder is handling the end of its lease, and still has its replica.
     pub(super) released_cell: Cell<Option<CellId>>,
     /// The state that all but its cell's holder have as a replica.
@@ -99,7 +100,8 @@ pub(super) struct World {
     pub(super) wall_offset_us: Cell<i64>,
     pub(super) slots: RefCell<Arc<zimra_protocol::SlotTable>>,
     pub(super) random: RefCell<ChaCha8Rng>,
-    config: Arc<ClusterConfig>,
+    /// That of the satellites that start from now on.
+    pub(super) config: RefCell<Arc<ClusterConfig>>,
     pub(super) schedule: Arc<Schedule>,
     spawner: LocalSpawner,
     time: Cell<MonotonicTime>,
@@ -115,6 +117,7 @@ impl World {
             cells: RefCell::default(),
             push_sender: Arc::default(),
             handles: RefCell::default(),
+            claimed_accounts: RefCell::default(),
             released_cell: Cell::default(),
             lagging_replica: RefCell::default(),
             faults: Cell::default(),
@@ -136,7 +139,7 @@ impl World {
             ))),
             random: RefCell::new(ChaCha8Rng::seed_from_u64(0)),
             schedule: Arc::new(config.build_schedule().unwrap()),
-            config: Arc::new(config),
+            config: RefCell::new(Arc::new(config)),
             spawner,
             time: Cell::default(),
             events: RefCell::default(),
@@ -197,13 +200,14 @@ impl World {
         id: SatelliteId,
         store: Arc<MemoryStore>,
     ) -> Rc<Satellite> {
-        let cipher = IdCipher::new([7; 16]).with_restore_generation(self.config.restore_generation);
+        let config = self.config.borrow().clone();
+        let cipher = IdCipher::new([7; 16]).with_restore_generation(config.restore_generation);
         let shared = SharedState::in_memory(cipher, store.clone())
             .with_push_sender(self.push_sender.clone());
-        let workers = (0..self.config.worker_count).map(|worker| {
+        let workers = (0..config.worker_count).map(|worker| {
             let address = WorkerAddress { satellite: id, worker };
             let host = Rc::new(TestHost { world: self.clone(), address });
-            Service::new(host, address, self.config.clone(), self.schedule.clone(), shared.clone())
+            Service::new(host, address, config.clone(), self.schedule.clone(), shared.clone())
         });
         Rc::new(Satellite { workers: workers.collect(), store, is_reachable: Cell::new(true) })
     }
@@ -223,7 +227,7 @@ impl World {
         if self.cells.borrow().contains_key(&cell) {
             return;
         }
-        let worker = cell.select_worker(self.config.get_worker_layout());
+        let worker = cell.select_worker(self.config.borrow().get_worker_layout());
         let holder = WorkerAddress { satellite: self.select_satellite(), worker };
         let state = CellState::from_cell(cell);
         let entry = TestCell { state, holder, proposals: RefCell::default(), lease_number: 1 };

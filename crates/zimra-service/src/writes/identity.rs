@@ -53,7 +53,7 @@ pub struct WriteId {
     pub(super) sender: AccountKey,
     /// The conversation whose cell applies the write, unless that of `sender` does.
     conversation: Option<ConversationKey>,
-    pub(super) kind: ResultKind,
+    pub(crate) kind: ResultKind,
     /// The key, and a hash of it with the target and content. Without a key no result is stored.
     key: Option<(IdempotencyKey, [u8; 16])>,
     fingerprint: Option<(KeyScope, WriteFingerprint)>,

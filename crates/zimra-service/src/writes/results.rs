@@ -1,9 +1,10 @@
 //! Proposing writes whose results the cell stores, so that no copy of one has another result.
 
+use futures::future::try_join_all;
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, Priority};
 use zimra_social::streams::{ResultKind, ResultQuery, WriteResult};
-use zimra_social::{Command, Outcome, RecordedWrite};
+use zimra_social::{Command, ConflictSource, ExclusiveWrite, Outcome, RecordedWrite, Rules};
 
 use super::WriteId;
 use crate::Service;
@@ -37,7 +38,7 @@ impl Service {
     pub(crate) async fn has_success(&self, id: &WriteId) -> Result<bool, Error> {
         let kind = if id.kind == ResultKind::Changes { id.kind } else { ResultKind::Successes };
         let query = self.complete_query(id.with_kind(kind).to_query(self)).await?;
-        Ok(query.is_some_and(|it| it.get_search_result() == Some(&WriteResult::Accepted)))
+        Ok(query.is_some_and(|it| it.get_search_result().is_some_and(WriteResult::is_accepted)))
     }
 
     /// Proposes `command` with `query`, and again after each search of the archive that it needs.
@@ -52,6 +53,37 @@ impl Service {
             match self.propose_once(cell, query.as_deref(), || command.clone()).await?.0 {
                 Outcome::NeedsArchiveCheck(needed_query) => {
                     Box::pin(self.search_result(query.insert(needed_query))).await?
+                }
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Like [`Self::propose_with_query`] with the first of `queries`, but refuses the key if the second
+    /// finds it accepted with other content. Both are `None` for a write without a key.
+    pub(crate) async fn propose_exclusive(
+        &self,
+        cell: CellId,
+        queries: [Option<ResultQuery>; 2],
+        source: ConflictSource,
+        command: impl Into<Command>,
+    ) -> Result<Outcome, Error> {
+        let (mut query, mut conflict_query) = match queries {
+            [Some(query), Some(other)] if self.has_rules(cell, Rules::V0_7) => (query, other),
+            [query, _] => return self.propose_with_query(cell, query, command).await,
+        };
+        let command = command.into();
+        loop {
+            let build_command = || {
+                let (write, conflict_query) =
+                    (RecordedWrite::new(query.clone(), &command), conflict_query.clone());
+                Command::Exclusive(ExclusiveWrite { write, conflict_query, source })
+            };
+            match self.propose_once(cell, None, build_command).await?.0 {
+                Outcome::NeedsArchiveCheck(_) => {
+                    let searches =
+                        [&mut query, &mut conflict_query].map(|it| self.search_result(it));
+                    try_join_all(searches).await?;
                 }
                 outcome => return Ok(outcome),
             }

@@ -10,6 +10,10 @@ use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 use super::TokenBucket;
 use super::recent_writes::AccountWrites;
+use crate::Rules;
+
+/// Starts the output of a [`PasswordHash::to_verifier`]. One in 2^64 other outputs has it too.
+const VERIFIER_PREFIX: [u8; 8] = *b"verifier";
 
 /// The truncated SHA-256 hash of a token's secret.
 pub type TokenHash = [u8; 16];
@@ -23,7 +27,7 @@ pub struct PasswordHash {
     pub iteration_count: u32,
     /// The salt.
     pub salt: [u8; 16],
-    /// The output of Argon2id.
+    /// The output of Argon2id, or its hash after [`Self::to_verifier`].
     pub output: [u8; 32],
 }
 
@@ -31,6 +35,21 @@ impl PasswordHash {
     /// Returns `memory_kib` and `iteration_count`.
     pub fn get_cost(&self) -> (u32, u32) {
         (self.memory_kib, self.iteration_count)
+    }
+
+    /// Replaces the output with its hash, unless it is one. That still verifies a password, but no
+    /// longer reveals the tokens, which derive from the output.
+    pub fn to_verifier(mut self) -> Self {
+        if !self.output.starts_with(&VERIFIER_PREFIX) {
+            let hash: [u8; 24] = hash_bytes(&self.output);
+            self.output.copy_from_slice(&[&VERIFIER_PREFIX[..], &hash].concat());
+        }
+        self
+    }
+
+    /// Returns the form in which a cell with `rules` stores the hash.
+    pub fn to_stored(self, rules: Rules) -> Self {
+        if rules >= Rules::V0_7 { self.to_verifier() } else { self }
     }
 }
 

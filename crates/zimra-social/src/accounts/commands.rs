@@ -88,6 +88,19 @@ pub struct NormalizePassword {
     pub password: PasswordHash,
 }
 
+/// What identifies a write that has a password, besides its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashInputs {
+    /// The caller's session.
+    pub session_number: u32,
+    /// The `memory_kib` and `iteration_count` with which its passwords are hashed.
+    pub cost: (u32, u32),
+}
+
+/// Returns the inputs of the first [`crate::RecordedWrite`] of this command that had the same query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinHashInputs(pub HashInputs);
+
 /// Changes the given fields of a profile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpdateProfile {
@@ -149,5 +162,6 @@ define_requests! {
         CreateRecoveryCode -> (),
         IssueRecoveryCode -> (),
         RecoverAccount -> (),
+        PinHashInputs -> HashInputs,
     }
 }

@@ -22,9 +22,9 @@ use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 pub use account::{Account, PasswordHash, Session, TokenHash};
 pub use commands::{
-    ChangePassword, Command, CreateAccount, NormalizePassword, OpenSession, OpenSessionV1, Outcome,
-    PasswordCheck, RefuseAppend, RefuseWrite, RequireUnsuspended, RevokeSession, SetSuspended,
-    UpdateProfile,
+    ChangePassword, Command, CreateAccount, HashInputs, NormalizePassword, OpenSession,
+    OpenSessionV1, Outcome, PasswordCheck, PinHashInputs, RefuseAppend, RefuseWrite,
+    RequireUnsuspended, RevokeSession, SetSuspended, UpdateProfile,
 };
 pub use deletion::{DeleteAccount, EraseAccountData, Erasures, RecordErasure};
 pub(crate) use deletion::{close_account, restart_erasures};
@@ -141,6 +141,16 @@ impl Accounts {
             .get_mut(index)
             .filter(|it| !it.is_deleted())
             .ok_or_else(create_not_found_error)
+    }
+
+    /// Converts the password hashes that rules before [`Rules::V0_7`] stored.
+    pub(crate) fn convert_to_verifiers(&mut self) {
+        let accounts = self.accounts.iter().filter(|(_, account)| account.password.is_some());
+        for index in Vec::from_iter(accounts.map(|(index, _)| index)) {
+            if let Some(hash) = self.accounts.get_mut(index).and_then(|it| it.password.as_mut()) {
+                **hash = hash.to_verifier();
+            }
+        }
     }
 
     fn create_account(&mut self, command: CreateAccount) -> u32 {
@@ -303,9 +313,16 @@ fn update_profile(state: &mut CellState, command: UpdateProfile) -> Result<(), E
 
 pub(crate) fn apply_command(
     state: &mut CellState,
-    command: Command,
+    mut command: Command,
     effects: &mut Effects,
 ) -> Result<Outcome, Error> {
+    if let Command::CreateAccount(CreateAccount { password, .. })
+    | Command::ChangePassword(ChangePassword { password, .. })
+    | Command::NormalizePassword(NormalizePassword { password, .. })
+    | Command::RecoverAccount(RecoverAccount { password, .. }) = &mut command
+    {
+        *password = password.to_stored(state.clock.get_rules());
+    }
     if let Command::OpenSession(OpenSession { sign_in: OpenSessionV1 { index, .. }, .. })
     | Command::RevokeSession(RevokeSession { index, .. })
     | Command::ChangePassword(ChangePassword { index, .. })
@@ -372,6 +389,7 @@ pub(crate) fn apply_command(
         Command::RecoverAccount(command) => {
             Outcome::RecoverAccount(recovery_codes::recover_account(state, &command, effects)?)
         }
+        Command::PinHashInputs(PinHashInputs(inputs)) => Outcome::PinHashInputs(inputs),
         Command::RefuseWrite(RefuseWrite) => return Err(ErrorCode::Suspended.into()),
         Command::RefuseAppend(RefuseAppend(append)) => {
             let refusal = Err(ErrorCode::Suspended.into());

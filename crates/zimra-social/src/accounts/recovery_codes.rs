@@ -9,7 +9,7 @@ use zimra_protocol::limits::ISSUED_CODE_LIFETIME;
 use zimra_protocol::{Error, ErrorCode, Timestamp};
 
 use super::{Account, Effect, PasswordCheck, PasswordHash, TokenHash, WriteFingerprint};
-use crate::{CellState, Effects, Table};
+use crate::{CellState, Effects, Rules, Table};
 
 /// The hash of a [`zimra_protocol::RecoveryCode`].
 pub type CodeHash = [u8; 16];
@@ -64,6 +64,13 @@ pub struct Codes {
     issued: Option<(CodeHash, Timestamp)>,
     /// The code that set the password. It permits only the repeat of that request.
     used: Option<CodeHash>,
+}
+
+impl Codes {
+    /// Returns whether the codes prove that their account has had a session.
+    pub(super) fn has_own_code(&self) -> bool {
+        self.own.is_some()
+    }
 }
 
 /// By account index. An account that has never asked for a code has no entry.
@@ -138,6 +145,9 @@ pub(super) fn recover_account(
     account.failed_logins = Default::default();
     account.sessions.clear();
     account.open_session(token_hash, now);
+    if state.clock.get_rules() >= Rules::V0_7 {
+        state.unfinished_sign_ups.remove(&index);
+    }
     // The guesses at the forgotten password must not delay a sign-in with the new one.
     state.sign_in_limits.remove_sources(index);
     effects.push(crate::Effect::Accounts(Effect::AccessChanged(index)));

@@ -12,6 +12,8 @@ pub enum AccountLimit {
     Writes,
     /// New groups and direct conversations.
     NewConversations,
+    /// Searches, lookups of handles and pages of followers. It is saved from [`crate::Rules::V0_7`] on.
+    Searches,
 }
 
 /// Stores a holder's token bucket, and removes those that are full.

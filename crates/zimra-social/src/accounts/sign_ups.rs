@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Account;
+use super::{Account, PasswordHash};
 use crate::{CellState, Rules};
 
 /// Ends an unfinished sign-up. A handle never changes its owner, so this may be applied twice, or late.
@@ -21,6 +21,15 @@ pub struct FinishSignUp {
 }
 
 impl CellState {
+    /// Returns the password hash of the sign-up of the account `index`, unless that has finished.
+    /// Under rules before [`Rules::V0_7`], a recovery replaces the hash and leaves the account listed.
+    pub fn find_sign_up_hash(&self, index: u32) -> Option<PasswordHash> {
+        let account = self.unfinished_sign_ups.get(&index).and(self.accounts.get(index))?;
+        let is_recovered = !account.sessions.is_empty()
+            || self.recovery_codes.get(&index).is_some_and(|it| it.has_own_code());
+        account.password.as_deref().copied().filter(|_| !is_recovered)
+    }
+
     /// Lists the indexes and handles of those accounts at `positions`, in the order of their creation,
     /// that have claimed their handles. An imported account has no password, and claims none.
     pub fn list_claimed_handles(&self, positions: Range<u32>) -> Vec<(u32, Box<str>)> {

@@ -177,7 +177,11 @@ fn check_target(
     if !is_edit {
         return Ok(());
     }
-    if record.created_at > created_at + MAX_EDIT_AGE {
+    let uses_wall_times =
+        state.clock.get_rules() < Rules::V0_7 || state.edit_windows.has_undated_messages();
+    let is_recent = state.edit_windows.is_open(created_at)
+        || (uses_wall_times && record.created_at <= created_at + MAX_EDIT_AGE);
+    if !is_recent {
         let detail = format!("a message can be edited for {} minutes", MAX_EDIT_AGE.as_secs() / 60);
         return refuse(ErrorCode::LimitExceeded, detail);
     }

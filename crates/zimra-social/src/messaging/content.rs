@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Attachment, MessageContent};
 use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, codec};
 
-use crate::streams::{AUXILIARY_PREFIX, Body, Record};
+use crate::streams::{AUXILIARY_PREFIX, Body, Record, StreamKey};
 
 /// The text or change that a record holds.
 pub type Content = MessageContent<AccountKey>;
@@ -16,6 +16,8 @@ pub enum MessagePart {
     Quote(u64),
     /// A file of the sender.
     Attachment(Attachment<MediaKey>),
+    /// The `read_sequence` of the send, so that a repeat cannot have another. It is the last part.
+    ReadSequence(u64),
 }
 
 /// Encodes a message without parts.
@@ -55,16 +57,31 @@ pub fn is_erasable(record: &Record<impl AsRef<[u8]>>) -> bool {
     is_live_message(record) || (record.is_auxiliary() && record.get_payload().is_some())
 }
 
-/// Returns the record that a message quotes. It does not read the text.
-pub(super) fn find_quote(record: &Record) -> Option<u64> {
+/// Lists the parts of `record`, if that is a live message. It does not read the text.
+fn list_parts(record: &Record) -> Option<impl Iterator<Item = MessagePart>> {
     let mut payload = record.get_payload()?.strip_prefix(&[0])?;
     codec::decode_next::<&[u8]>(&mut payload).ok()?;
-    let mut parts = std::iter::from_fn(|| {
+    Some(std::iter::from_fn(move || {
         (!payload.is_empty()).then(|| codec::decode_next(&mut payload).ok())?
-    });
-    parts.find_map(
-        |part| if let MessagePart::Quote(sequence) = part { Some(sequence) } else { None },
-    )
+    }))
+}
+
+/// Returns a message of `stream` that has a [`MessagePart::ReadSequence`] as versions up to 0.6.0
+/// encoded it, which is without that part.
+pub(crate) fn remove_read_sequence(stream: StreamKey, record: &Record) -> Option<Record> {
+    let (StreamKey::Conversation(_), Body::Payload(payload)) = (stream, &record.body) else {
+        return None;
+    };
+    let part = list_parts(record)?.find(|it| matches!(it, MessagePart::ReadSequence(_)))?;
+    let body = Body::Payload(payload.slice(..payload.len() - codec::measure_size(&part)));
+    Some(Record { body, ..record.clone() })
+}
+
+/// Returns the record that a message quotes.
+pub(super) fn find_quote(record: &Record) -> Option<u64> {
+    list_parts(record)?.find_map(|part| {
+        if let MessagePart::Quote(sequence) = part { Some(sequence) } else { None }
+    })
 }
 
 /// Returns whether `record` is a message that is not deleted.

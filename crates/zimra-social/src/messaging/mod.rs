@@ -18,6 +18,7 @@ mod content;
 mod conversations;
 mod deletions;
 mod delivery;
+mod edit_windows;
 mod evictions;
 mod groups;
 mod import;
@@ -60,6 +61,7 @@ pub use commands::{
     Recount, RefuseMessage, RequireMessage, ResolveIntent, SetPreview, StorePass, StorePassV2,
     StorePreviews,
 };
+pub(crate) use content::remove_read_sequence;
 pub use content::{
     Content, MessagePart, decode_annotation, decode_content, encode_content, encode_message,
     encode_text, is_erasable, is_live_message,
@@ -71,6 +73,7 @@ pub use delivery::{ConversationNotice, Notice, OvertakingNotice, Topic, build_no
 pub(crate) use delivery::{
     apply_conversation_notice, apply_notice, apply_overtaking, prefetch_notices,
 };
+pub use edit_windows::EditWindows;
 pub use groups::{check_member_count, locate_group};
 pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
@@ -88,6 +91,7 @@ pub(crate) use peer_names::{
 pub use pending::PendingRecords;
 pub(crate) use pending::settle_records;
 pub(crate) use positions::apply_position_notice;
+pub(crate) use positions::withholds_position;
 pub use positions::{
     PositionKind, PositionNotice, Positions, SetPositions, SetReadSharing, build_position_notice,
     get_position_version,

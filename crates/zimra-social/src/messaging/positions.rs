@@ -104,6 +104,21 @@ pub fn build_position_notice(
     Some((recipient.cell, outbox::Notice::Position(notice)))
 }
 
+/// Returns whether `command` has a position that a setting or block keeps from a peer. A copy of it
+/// would share that position once the cause has ended.
+pub(crate) fn withholds_position(state: &CellState, command: &crate::Command) -> bool {
+    let crate::Command::Messaging(super::Command::SetPositions(command)) = command else {
+        return false;
+    };
+    let owner = AccountKey { cell: state.cell, index: command.index };
+    let is_private = !state.messaging.positions.is_read_shared(owner.index);
+    command.items.iter().any(|item| {
+        item.conversation_id.find_peer(owner).is_some_and(|peer| {
+            (is_private && item.read_sequence > 0) || is_blocked_between(state, owner, peer)
+        })
+    })
+}
+
 pub(super) fn set_positions(
     state: &mut CellState,
     command: &SetPositions,

@@ -31,7 +31,7 @@ pub struct UpdateRow {
     pub muted_until: Option<Timestamp>,
     /// Identifies a repeat.
     pub write: Option<WriteFingerprint>,
-    /// The holder's time.
+    /// Versions up to 0.6.0 logged the wall time, which then ended mutes. It is now 0.
     pub now: Timestamp,
 }
 

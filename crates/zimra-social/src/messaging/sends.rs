@@ -56,6 +56,9 @@ pub(super) fn append_message(
     });
     let outcome = state.streams.append_record(append, permission, state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
+        if state.clock.get_rules() >= Rules::V0_7 {
+            state.edit_windows.admit_message(created_at);
+        }
         let topic = Topic::Records(conversation);
         deliver_topic(state, topic, sequence, Some(sender), created_at, effects);
     }

@@ -79,6 +79,8 @@ pub struct Streams {
     pub(crate) audits: FlatTable<u32, Audit>,
     pub(crate) memberships: Table<u32, Membership>,
     pub(crate) refusals: Refusals,
+    /// Set if the cell was empty under rules that stored no `read_sequence` of a send.
+    pub(crate) has_all_read_sequences: Option<bool>,
     /// The numbers that were skipped. The cell checkpoints them apart from the streams.
     pub gaps: Gaps,
 }
@@ -93,6 +95,7 @@ impl Streams {
             audits: FlatTable::default(),
             memberships: Table::default(),
             refusals: Refusals::default(),
+            has_all_read_sequences: None,
             gaps: Gaps::default(),
         }
     }
@@ -189,6 +192,20 @@ impl Streams {
         Tails::prefetch_ends(streams.map(|(cell, stream)| (&cell.tails, cell.resolve_key(stream))));
     }
 
+    /// Returns `IdempotencyConflict` unless `retry` has the content of the `original` of `stream`.
+    pub fn check_retry(
+        &self,
+        stream: StreamKey,
+        original: &Record<impl AsRef<[u8]>>,
+        retry: &Record,
+    ) -> Result<(), Error> {
+        original.check_retry(retry).or_else(|conflict| {
+            let former_retry = crate::messaging::remove_read_sequence(stream, retry)
+                .filter(|_| self.has_all_read_sequences.is_none());
+            original.check_retry(&former_retry.ok_or(conflict)?)
+        })
+    }
+
     /// Appends a record unless its key was used before.
     ///
     /// `permission` is the module's decision on a new record. It does not apply to a retry, which
@@ -203,7 +220,7 @@ impl Streams {
         let id = self.require_local_stream(stream)?;
         if let Some(tail) = self.tails.get_tail(id) {
             if let Some((sequence, original)) = tail.find_original(&record) {
-                original.check_retry(&record)?;
+                self.check_retry(stream, &original, &record)?;
                 return Ok(AppendOutcome::Duplicate(sequence, original.into_owned()));
             }
             if checked_sequence < tail.get_archived_sequence()

@@ -14,6 +14,7 @@ use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, Timestamp, co
 use super::refusals::create_repeat_error;
 use super::{Body, Record, StreamId, StreamKey, Streams};
 use crate::CellClock;
+use crate::messaging::remove_read_sequence;
 
 /// Divides an account's results, so that a frequent write searches a stream that is usually empty.
 /// The discriminants are part of a [`StreamId`].
@@ -40,9 +41,18 @@ pub enum WriteResult {
     /// A sign-in opened the session with this number, or failed. The bytes identify the account's
     /// password at that time.
     SignIn(Result<u32, ErrorCode>, [u8; 4]),
+    /// The key of the query belongs to the accepted write whose identity has this hash.
+    AcceptedIdentity([u8; 16]),
+    /// The first [`crate::accounts::PinHashInputs`] of the query.
+    HashInputs(crate::accounts::HashInputs),
 }
 
 impl WriteResult {
+    /// Returns whether the result is that of an accepted write.
+    pub fn is_accepted(&self) -> bool {
+        matches!(self, Self::Accepted | Self::AcceptedIdentity(_))
+    }
+
     /// Returns the error for a copy of the write, if that was refused.
     pub fn check_refusal(&self) -> Result<(), Error> {
         let Self::Refused(code, field) = self else { return Ok(()) };
@@ -111,7 +121,9 @@ impl ResultQuery {
     /// Returns the query for the refusal of an append, unless `record` has no key.
     fn from_append(stream: StreamKey, record: &Record) -> Option<Self> {
         let (owner, key) = (stream.get_owner(), record.idempotency_key.as_ref()?);
-        let identity = (stream.to_id(), key, record.get_payload());
+        let former_record = remove_read_sequence(stream, record);
+        let identity =
+            (stream.to_id(), key, former_record.as_ref().unwrap_or(record).get_payload());
         let location = (owner, ResultKind::Refusals);
         Some(
             Self::new(location, record.sender, key, &identity, record.created_at)
@@ -122,6 +134,10 @@ impl ResultQuery {
     /// Returns the stream that holds the result.
     pub fn get_stream(&self) -> StreamKey {
         StreamKey::Results(self.owner, self.kind)
+    }
+
+    pub(crate) fn get_identity_hash(&self) -> [u8; 16] {
+        self.identity_hash
     }
 
     pub(crate) fn get_kind(&self) -> ResultKind {

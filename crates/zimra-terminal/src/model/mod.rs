@@ -22,7 +22,7 @@ pub(crate) use list::{
 pub(crate) use media::{Attachment, Media, NewAttachment, Purpose, Upload};
 pub(crate) use post::{Feed, Post};
 pub(crate) use scalar::{
-    AccountId, ConversationId, Cursor, MediaId, PostId, SessionId, Time, UploadId,
+    AccountId, ConversationId, Cursor, MAX_UNIX_US, MediaId, PostId, SessionId, Time, UploadId,
 };
 
 /// Where a write was stored. It reveals a location, so only a terminal that was started with

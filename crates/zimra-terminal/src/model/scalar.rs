@@ -47,10 +47,15 @@ define_opaque_strings! {
 #[schema(value_type = String, format = DateTime)]
 pub(crate) struct Time(pub(crate) Timestamp);
 
+/// The latest [`Time`] that a reply can show: 9999-12-30T22:00:00Z.
+pub(crate) const MAX_UNIX_US: i64 = 253_402_207_200_000_000;
+
 impl Serialize for Time {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Timestamp(unix_us) = self.0;
-        let time = jiff::Timestamp::from_microsecond(unix_us as i64).map_err(ser::Error::custom)?;
+        // A Rust client can mute a conversation until any time.
+        let unix_us = unix_us.min(MAX_UNIX_US as u64) as i64;
+        let time = jiff::Timestamp::from_microsecond(unix_us).map_err(ser::Error::custom)?;
         // With a fixed precision, times sort as text.
         serializer.collect_str(&format_args!("{time:.3}"))
     }

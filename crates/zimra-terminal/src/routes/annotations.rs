@@ -22,8 +22,7 @@ pub(super) fn build_router() -> OpenApiRouter<Client> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct EditBody {
-    /// At most 16 KiB of UTF-8.
-    #[schema(min_length = 1)]
+    /// At most 16 KiB of UTF-8. It may be empty if the message has an attachment.
     text: String,
 }
 
@@ -46,7 +45,7 @@ async fn edit_message(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct ReactionBody {
-    /// At most 32 bytes of UTF-8.
+    /// At most 64 bytes of UTF-8.
     #[schema(min_length = 1, example = "👍")]
     emoji: String,
 }

@@ -13,6 +13,7 @@ use zimra_protocol::Timestamp;
 use super::execute_command;
 use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path};
+use crate::model::MAX_UNIX_US;
 use crate::problem::Result;
 
 pub(super) fn build_router() -> OpenApiRouter<Client> {
@@ -113,12 +114,19 @@ struct ConversationSettingsBody {
 fn deserialize_mute_end<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> std::result::Result<Option<Timestamp>, D::Error> {
-    let time =
-        Option::<String>::deserialize(deserializer)?.map(|it| it.trim().parse::<jiff::Timestamp>());
-    let convert_error =
-        |error| de::Error::custom(format!("expected an RFC 3339 time before 9999-12-30: {error}"));
+    let time = Option::<String>::deserialize(deserializer)?.map(|it| parse_time(it.trim()));
+    let convert_error = |error| de::Error::custom(format!("expected an RFC 3339 time: {error}"));
     let unix_us = time.transpose().map_err(convert_error)?.map_or(0, |it| it.as_microsecond());
-    Ok(Some(Timestamp(unix_us.max(0) as u64)))
+    Ok(Some(Timestamp(unix_us.clamp(0, MAX_UNIX_US) as u64)))
+}
+
+/// Clamps a time in the last hours of the year 9999, which `jiff::Timestamp` cannot hold.
+fn parse_time(text: &str) -> std::result::Result<jiff::Timestamp, jiff::Error> {
+    text.parse().or_else(|error| {
+        let pieces = jiff::fmt::temporal::Pieces::parse(text)?;
+        let is_complete = pieces.time().is_some() && pieces.offset().is_some();
+        (is_complete && pieces.date().year() == 9999).then_some(jiff::Timestamp::MAX).ok_or(error)
+    })
 }
 
 /// Accepts, hides or mutes a conversation, for the caller alone. An absent field keeps its value.
@@ -156,4 +164,27 @@ async fn hide_conversation(
         muted_until: None,
     };
     execute_command(caller, request).await
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::model::Time;
+
+    #[test]
+    fn mute_until_the_end_of_time_ends_at_the_latest_time_that_a_reply_can_show() {
+        let parse_end = |text| {
+            serde_json::from_value::<ConversationSettingsBody>(json!({"muted_until": text}))
+                .map(|body| body.muted_until.unwrap())
+        };
+        let ends = ["9999-12-31T23:59:59Z", "9999-12-31T23:59:59.999-12:00"].map(parse_end);
+        for end in ends.map(Result::unwrap).into_iter().chain([Timestamp(u64::MAX)]) {
+            assert_eq!(json!(Time(end)), "9999-12-30T22:00:00.000Z");
+        }
+        for text in ["9999-12-31", "9999-12-31T23:59:59", "9999-12-32T00:00:00Z"] {
+            assert!(parse_end(text).is_err(), "{text} is accepted");
+        }
+    }
 }

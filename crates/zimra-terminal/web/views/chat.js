@@ -52,7 +52,9 @@ export function renderChat(signal, conversationId) {
 		}
 	};
 	const title = createElement("bdi");
-	const composer = renderComposer("Message", "Send", (text, files) => {
+	const isEditingCaption = () => draftBeforeEdit !== undefined && !!target?.attachments?.length;
+	/** @type {(text: string, files?: StoredFile[]) => void} */
+	const submitText = (text, files) => {
 		// An edit changes only the text, so files are sent as a new message.
 		if (target && draftBeforeEdit !== undefined && !files) {
 			editMessage(target, text);
@@ -65,7 +67,8 @@ export function renderChat(signal, conversationId) {
 		}
 		// The composer is emptied first.
 		if (target) queueMicrotask(setTarget);
-	});
+	};
+	const composer = renderComposer("Message", "Send", submitText, isEditingCaption);
 	const input = /** @type {HTMLTextAreaElement} */ (composer.querySelector("textarea"));
 	const updateConversation = () => {
 		const conversation = conversations.get(conversationId);

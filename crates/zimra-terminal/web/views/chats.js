@@ -67,7 +67,7 @@ export function describeMessage(message) {
 	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
 	if (message.withheld) return "Hidden by a block";
 	if (kind === "text")
-		return message.edit?.text || text || describeFile(attachments?.[0].content_type ?? "");
+		return (message.edit?.text ?? text) || describeFile(attachments?.[0].content_type ?? "");
 	if (kind === "deleted") return "Message deleted";
 	const sender = isolateText(getMemberName(conversation_id, sender_id));
 	if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;

@@ -166,7 +166,7 @@ export function renderSubmitButton(label) {
  * keeps the screen's draft.
  * @type {RenderComposer}
  */
-export function renderComposer(placeholder, buttonLabel, handleText) {
+export function renderComposer(placeholder, buttonLabel, handleText, acceptsEmptyText) {
 	const draftKey = DRAFT_PREFIX + getScreenUrl();
 	const input = createElement("textarea", {
 		value: sessionStorage.getItem(draftKey) ?? "",
@@ -188,7 +188,7 @@ export function renderComposer(placeholder, buttonLabel, handleText) {
 			throw new RangeError("The text is too long. Send it in several parts.");
 		}
 		const files = picker.files.length ? await Promise.all(picker.files.map(storeFile)) : undefined;
-		if (input.value.trim() || files) handleText(input.value, files);
+		if (input.value.trim() || files || acceptsEmptyText?.()) handleText(input.value, files);
 		picker.clearFiles();
 		input.value = "";
 		sessionStorage.removeItem(draftKey);

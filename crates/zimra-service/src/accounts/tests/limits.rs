@@ -95,3 +95,18 @@ fn write_limit_exempts_only_the_revocation_of_an_open_session() {
         .map(|session_id| user.execute(AccountRequest::RevokeSession { session_id }).err());
     assert_eq!(errors, [None, None, Some(ErrorCode::RateLimited), None]);
 }
+
+#[test]
+fn search_limit_spans_handoffs() {
+    let cluster = TestCluster::new();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let count_searches = || {
+        let search = AccountRequest::SearchAccounts { prefix: "ama".into(), limit: 1 };
+        let errors = execute_concurrently(&cluster, &vec![user.build_request(search); 40]);
+        cluster.advance_time(Duration::from_millis(100));
+        cluster.move_lease(user.key.cell);
+        errors.iter().filter(|error| error.is_none()).count()
+    };
+    assert_eq!(count_searches(), 30);
+    assert!(count_searches() <= 4, "the next holder granted another burst");
+}

@@ -1,5 +1,6 @@
 //! Sign-up, sessions, passwords, profiles and limits, through whole requests.
 
+mod credentials;
 mod limits;
 mod recovery_codes;
 mod refusals;

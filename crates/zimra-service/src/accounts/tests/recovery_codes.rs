@@ -9,9 +9,9 @@ use zimra_protocol::{ErrorCode, RecoveryCode};
 use crate::testing::TestCluster;
 use crate::testing::user::{LAGOS, PASSWORD, TestUser, build_sign_in, generate_key};
 
-const NEW_PASSWORD: &str = "battery staple";
+pub(super) const NEW_PASSWORD: &str = "battery staple";
 
-fn create_code(user: TestUser, password: &str) -> Result<RecoveryCode, ErrorCode> {
+pub(super) fn create_code(user: TestUser, password: &str) -> Result<RecoveryCode, ErrorCode> {
     match user
         .execute(AccountRequest::CreateRecoveryCode { password: Password(password.into()) })?
     {
@@ -20,12 +20,12 @@ fn create_code(user: TestUser, password: &str) -> Result<RecoveryCode, ErrorCode
     }
 }
 
-fn issue_code(user: TestUser, key: u8) -> RecoveryCode {
+pub(super) fn issue_code(user: TestUser, key: u8) -> RecoveryCode {
     let service = user.cluster.get_access_service();
     user.cluster.block_on(crate::accounts::issue_code(&service, user.key, [key; 16])).unwrap()
 }
 
-fn build_recovery(code: RecoveryCode) -> Request {
+pub(super) fn build_recovery(code: RecoveryCode) -> Request {
     let recovery = AccountRequest::Recover {
         handle: "Amara".into(),
         code,
@@ -34,14 +34,17 @@ fn build_recovery(code: RecoveryCode) -> Request {
     Request { token: None, idempotency_key: Some(generate_key()), operation: recovery.into() }
 }
 
-fn send_recovery(cluster: &TestCluster, request: &Request) -> Result<Recovery, ErrorCode> {
+pub(super) fn send_recovery(
+    cluster: &TestCluster,
+    request: &Request,
+) -> Result<Recovery, ErrorCode> {
     match cluster.execute_request(request).map_err(|error| error.code)? {
         Response::Recovery(recovery) => Ok(recovery),
         response => panic!("expected a recovery, got {response:?}"),
     }
 }
 
-fn assert_invalid(cluster: &TestCluster, code: RecoveryCode) {
+pub(super) fn assert_invalid(cluster: &TestCluster, code: RecoveryCode) {
     assert_eq!(send_recovery(cluster, &build_recovery(code)), Err(ErrorCode::InvalidCredentials));
 }
 

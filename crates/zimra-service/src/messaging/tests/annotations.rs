@@ -280,7 +280,7 @@ fn annotation_needs_a_live_recent_message_that_its_sender_may_read() {
         (member, build_reaction(id, 0, "👍"), NotFound),
         (member, build_reaction(id, u64::MAX, "👍"), NotFound),
         (member, build_reaction(id, 3, "yes"), InvalidRequest),
-        (member, build_reaction(id, 3, &"👍".repeat(9)), InvalidRequest),
+        (member, build_reaction(id, 3, &"👍".repeat(17)), InvalidRequest),
         (admin, build_edit(id, 3, ""), InvalidRequest),
         (newcomer, build_reaction(id, 1, "👍"), NotFound),
         (newcomer, build_quote(1), NotFound),
@@ -352,4 +352,24 @@ fn search_for_an_archived_key_shares_the_round_trip_of_an_archived_target() {
         [None, Some("second")].map(|key| user.measure_write(key, build_edit(id, 1, "edited")));
     let limit = fresh_duration + crate::testing::LINK_DELAY;
     assert!(text_duration < limit, "{text_duration:?}, {fresh_duration:?}");
+}
+
+#[test]
+fn edit_can_remove_a_caption_and_a_reaction_can_be_the_longest_emoji() {
+    use zimra_protocol::api::{Attachment, MediaPurpose};
+    let cluster = create_cluster();
+    let (near, far, id) = create_far_pair(&cluster);
+    let file =
+        far.upload_file(MediaPurpose::Message, &crate::media::tests::generate_content(1, 99));
+    let options = SendOptions { attachments: vec![Attachment::new(file)], ..Default::default() };
+    let (text, options) = ("caption".into(), options.into_field());
+    far.execute(ConversationRequest::SendMessage { conversation_id: id, text, options }).unwrap();
+    let kiss =
+        "\u{1f469}\u{1f3fd}\u{200d}\u{2764}\u{fe0f}\u{200d}\u{1f48b}\u{200d}\u{1f468}\u{1f3ff}";
+    let requests = [(far, build_edit(id, 1, "")), (near, build_reaction(id, 1, kiss))];
+    assert_eq!(requests.map(|(user, request)| user.execute(request).err()), [None; 2]);
+    cluster.advance_time(Duration::from_secs(1));
+    for user in [near, far] {
+        assert_eq!([describe_record(user, id, 1), describe_row(user).0], [kiss, ""]);
+    }
 }

@@ -4,6 +4,7 @@ mod annotations;
 mod backlog_limits;
 mod busy_streams;
 mod capacity;
+mod clock_steps;
 mod deleted_members;
 mod deletions;
 mod events;
@@ -34,6 +35,7 @@ mod sending;
 mod synchronization;
 mod unreachable;
 mod unread;
+mod write_contract;
 
 use std::time::Duration;
 
