@@ -85,6 +85,16 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Conversations and groups
 
+- [An edit revealed its message to a later member](edit-revealed-an-earlier-message.md)
+- [A member who was added again saw a replaced text](rejoined-member-missed-annotations.md)
+- [A list showed the original text after the takedown of an edit](list-lost-the-previous-edit.md)
+- [A stream delivered a text whose tombstone a read had shown](read-overtook-a-deletion-notice.md)
+- [A send with `read_sequence` made the conversation list unavailable](send-required-a-recount.md)
+- [An admin's deletion stayed in its own `unread_count`](own-deletion-stayed-unread.md)
+- [An evicted row kept its withheld messages after the block](evicted-row-stayed-withheld.md)
+- [A list had an older title than an invitation](invitation-title-went-backward.md)
+- [A pass by `since` never ended during an outage](since-never-ended.md)
+- [`since` missed a changed state or title](since-missed-a-changed-request.md)
 - [One account's notices held back other groups](backlog-refused-other-accounts.md)
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)

@@ -8,6 +8,6 @@ A regression of [deletions-starve-a-stream.md](deletions-starve-a-stream.md). Fo
 
 **Fix.** A record is fetched again if the inbox has learnt of its own deletion: by a notice among the log's recent entries, or by a read while it was unread. Other deletions still invalidate nothing.
 
-**Cost.** A message below the read position can still arrive with its text if a read reveals the tombstone before its notice, like one whose frame is in flight. The deletion's event follows.
+**Cost.** A message below the read position could still arrive with its text if a read revealed the tombstone before its notice, until [a later fix](read-overtook-a-deletion-notice.md).
 
 **Tests.** `stream_delivers_no_text_that_was_deleted_while_it_waited_for_another_cell` fails without the fix.

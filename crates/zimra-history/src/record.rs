@@ -275,7 +275,8 @@ pub enum Content {
     GroupChange(Digest),
     /// A tombstone.
     Deleted,
-    /// A record of a group without its content, because of a block between its reader and sender.
+    /// A record of a group without its content, because of a block between its reader and sender, or
+    /// because it edits a message that its reader cannot read.
     Withheld,
 }
 

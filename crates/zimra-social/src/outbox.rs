@@ -473,7 +473,10 @@ pub(crate) fn apply_command(
         Command::Settle(mut command) => {
             command.now = state.clock.resolve_time(command.now);
             let entries = state.outbox.get_queue(command.class).list_entries(0);
-            let entries = Vec::from_iter(entries.take_while(|it| it.0 < command.end_position));
+            let entries = entries.take_while(|it| it.0 < command.end_position);
+            let redelivered = command.redelivered.iter().map(|it| it.1);
+            let mut settled_records = messaging::list_deferred_records(state, redelivered);
+            settled_records.extend(entries.filter_map(messaging::find_entry_record));
             let topics = command
                 .deferred
                 .iter()
@@ -481,8 +484,7 @@ pub(crate) fn apply_command(
                 .chain(command.redelivered.iter().map(|it| it.1));
             let changed_series =
                 BTreeSet::from_iter(topics.filter_map(Series::from_topic).map(|it| it.0));
-            let (records, rules) =
-                (&mut state.messaging.unsettled_records, state.clock.get_rules());
+            let (records, rules) = (&state.messaging.unsettled_records, state.clock.get_rules());
             state.outbox.settle_entries(command, |topic| {
                 Series::from_topic(topic).filter(|&(series, number)| match series {
                     // A row may have passed a change of earlier rules without knowing of it.
@@ -490,7 +492,7 @@ pub(crate) fn apply_command(
                     Series::Deletions(..) => rules >= Rules::V0_5,
                 })
             });
-            messaging::settle_records(records, entries.into_iter());
+            messaging::settle_records(state, settled_records);
             for series in changed_series {
                 state.outbox.interactive.series.archive_topics(series, &mut state.streams);
             }
@@ -508,8 +510,9 @@ pub(crate) fn apply_command(
             let is_removed = |position: &u64| positions.binary_search(position).is_ok();
             let queue = state.outbox.get_queue_mut(class);
             let entries = queue.list_entries(0).filter(|entry| is_removed(&entry.0));
-            messaging::settle_records(&mut state.messaging.unsettled_records, entries);
+            let settled_records = entries.filter_map(messaging::find_entry_record).collect();
             queue.entries.retain(|position| !is_removed(position));
+            messaging::settle_records(state, settled_records);
             Outcome::RemoveEntries(())
         }
     }

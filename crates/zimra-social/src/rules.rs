@@ -86,11 +86,12 @@ fn migrate_to_v0_6(state: &mut CellState, effects: &mut Effects) {
     crate::messaging::migrate_blocks(state, effects);
 }
 
-fn migrate_to_v0_7(state: &mut CellState, _effects: &mut Effects) {
+fn migrate_to_v0_7(state: &mut CellState, effects: &mut Effects) {
     state.accounts.convert_to_verifiers();
     if state.get_account_count() == 0 {
         state.streams.has_all_read_sequences = Some(true);
     } else {
         state.edit_windows.admit_undated_messages();
     }
+    crate::messaging::migrate_inboxes(state, effects);
 }

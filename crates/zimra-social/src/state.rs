@@ -158,6 +158,8 @@ checkpoint_fields!(CellState {
     uncached_counts,
     edit_windows,
     streams.has_all_read_sequences,
+    messaging.inboxes.withheld.deferred_recounts,
+    messaging.inboxes.formerly_full_inboxes,
 });
 
 impl CellState {

@@ -1,5 +1,8 @@
 //! Checks that a block hides records, posts and requests only while it may hold, and records whenever it must.
 
+use std::cell::LazyCell;
+
+use rustc_hash::FxHashSet;
 use zimra_protocol::{ConversationKey, ErrorCode};
 
 use super::{AccountHistory, Relations, Streams};
@@ -67,11 +70,26 @@ pub(super) fn check_withheld_entries(
     violations: &mut Violations,
 ) {
     let (reader, timing) = (history.account, history.own_timing);
+    let received_entries = LazyCell::new(|| {
+        let mut entries = FxHashSet::default();
+        for operation in &history.operations {
+            operation.visit_entries(|key, entry| _ = entries.insert((key, entry.sequence)));
+        }
+        entries
+    });
     for read in history.operations.iter().filter(|it| !matches!(it.call, Call::GetFeed(_))) {
         read.visit_entries(|key, entry| {
             let is_withheld = entry.content == Content::Withheld;
             let is_group = matches!(key, StreamKey::Conversation(ConversationKey::Group { .. }));
             if !is_withheld && (!is_group || entry.content == Content::Deleted) {
+                return;
+            }
+            // An edit is also withheld from a member that cannot read its message.
+            if is_withheld
+                && !relations.has_full_view(reader, key)
+                && (streams.get(key).list_edit_targets(entry.sequence))
+                    .any(|target| !received_entries.contains(&(key, target)))
+            {
                 return;
             }
             // Only an acknowledgement is certain to have named the sender.

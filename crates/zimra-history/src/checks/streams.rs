@@ -271,6 +271,19 @@ impl Stream {
         self.entries.get(&sequence)
     }
 
+    /// Lists the messages that the entry `sequence` may edit.
+    pub(super) fn list_edit_targets(&self, sequence: u64) -> impl Iterator<Item = u64> {
+        let is_acknowledged =
+            self.get_entry(sequence).is_some_and(|it| it.acknowledged_at.is_some());
+        let expected = is_acknowledged.then_some(sequence);
+        self.writes.iter().filter_map(move |write| match write.kind {
+            AppendKind::Edit(target) if write.sequence == expected && target < sequence => {
+                Some(target)
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the known entry with the highest number up to `sequence`.
     pub(super) fn find_last_entry(&self, sequence: u64) -> Option<&StoredEntry> {
         self.entries.range(..=sequence).next_back().map(|(_, entry)| entry)

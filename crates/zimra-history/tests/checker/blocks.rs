@@ -1,7 +1,7 @@
 //! The records, posts and requests that a block hides.
 
 use zimra_history::ViolationKind::{BackwardRead, LostDelivery, LostWrite, WrongText};
-use zimra_history::{Call, Content, Entry, Relation, Reply, StreamKey};
+use zimra_history::{AppendKind, Call, Content, Entry, Relation, Reply, StreamKey};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::{AccountKey, ConversationKey, ErrorCode};
 
@@ -25,6 +25,30 @@ fn record_is_withheld_exactly_during_a_block() {
             history.push(ALICE, call, Reply::Messages { entries: vec![entry], has_more: false });
             history.assert_violations(expected);
         }
+    }
+}
+
+#[test]
+fn edit_is_withheld_without_a_block_only_from_a_later_member_that_lacks_its_message() {
+    let conversation = ConversationKey::Group { creator: BOB, number: 0 };
+    let stream = StreamKey::Conversation(conversation);
+    let withheld = Entry { sequence: 2, content: Content::Withheld };
+    for (is_added, entries, expected) in [
+        (true, vec![withheld], &[][..]),
+        (true, vec![create_entry(1, 1), withheld], &[WrongText]),
+        (false, vec![withheld], &[WrongText]),
+    ] {
+        let mut history = History::default();
+        history.append_text(BOB, stream, 1, 1);
+        if is_added {
+            history.push(BOB, Call::ChangeMember { conversation, member: ALICE }, Reply::Done);
+        }
+        let (key, digest, kind) = (create_fingerprint(2), create_digest(2), AppendKind::Edit(1));
+        let edit = Call::Append { stream, key, digest, kind, attachment: None };
+        history.push(BOB, edit, Reply::Appended { entry: create_entry(2, 2), receipt: None });
+        let call = Call::ListMessages { conversation, range: MessageRange::Newest };
+        history.push(ALICE, call, Reply::Messages { has_more: entries.len() == 1, entries });
+        history.assert_violations(expected);
     }
 }
 

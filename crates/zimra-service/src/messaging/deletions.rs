@@ -13,6 +13,7 @@ use zimra_social::streams::{ResultKind, StreamKey};
 
 use super::annotations::read_message;
 use super::message_parts::list_attachments;
+use super::revealed_tombstones::record_tombstones;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
 use crate::media::delete_attachments;
@@ -49,7 +50,10 @@ impl<'a> WriteOperation<'a> for MessageDeletion<'a> {
         let Self(membership @ Membership { service, caller, conversation }, sequence) = self;
         let call = DeleteMessage { conversation, caller, sequence, id };
         let view = service.call_cell(conversation.get_home_cell(), call).await?;
-        commit_view(membership, &view, Vec::new()).await.map_err(Error::into_unknown_outcome)?;
+        commit_view(membership, &view, vec![sequence])
+            .await
+            .map_err(Error::into_unknown_outcome)?;
+        record_tombstones(membership, &[sequence]);
         Ok(Response::Done)
     }
 }

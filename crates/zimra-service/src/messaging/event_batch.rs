@@ -13,7 +13,7 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, SessionKey, codec};
 use zimra_social::CellState;
 use zimra_social::accounts::TokenHash;
 use zimra_social::messaging::{
-    self, Change, ChangeKind, Content, Progress, Row, StreamPass, decode_annotation,
+    self, Change, ChangeKind, Content, Progress, StreamPass, decode_annotation,
     get_position_version, is_live_message,
 };
 use zimra_social::streams::Record;
@@ -22,11 +22,13 @@ use super::Membership;
 use super::backlog_limit::find_gap_end;
 use super::batch_limit::{BatchLimit, MAX_PAGE_COUNT};
 use super::change_archive::read_changes;
+use super::edit_filter::{is_restricted, is_unrestricted, withhold_edit};
 use super::intents::resolve_reachable_sends;
 use super::lists::encrypt_cursor;
 use super::messages::build_message;
 use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
+use super::revealed_tombstones::TombstoneWatch;
 use super::stream_passes::{read_pass, store_pass};
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use super::stream_turns::{BatchShares, plan_turn};
@@ -92,12 +94,16 @@ struct Fetched {
     pages: BTreeMap<ConversationKey, (ListedPage, RangeInclusive<u64>)>,
     /// The deletions that the inbox counted when the fetch of each page began.
     deletion_counts: BTreeMap<ConversationKey, u64>,
+    /// It starts with the first fetch.
+    tombstones: Option<TombstoneWatch>,
 }
 
 /// The result of looking for the record of a change.
 enum Lookup {
     /// There is no record unless the change is a message, or if a forced recovery lost it.
     Ready(Option<Record>),
+    /// The record edits a message that the reader cannot read.
+    RestrictedEdit(Record),
     /// The backlog limit omits the conversation's records before this sequence number.
     OmittedBefore(u64),
     /// The change is the latest of these positions. Earlier ones have no event.
@@ -213,6 +219,8 @@ async fn fetch_pages(
             .deletion_counts
             .insert(conversation, row.map_or(0, |it| it.progress.deletion_count));
     }
+    let tombstones = &service.messaging.revealed_tombstones;
+    fetched.tombstones.get_or_insert_with(|| tombstones.start_watch(reader));
     service.messaging.event_fetch_count.update(|count| count + 1);
     let pages = read_pages(service, reader, &queries).await?;
     for ((conversation, sequences), page) in missing.into_iter().zip(pages) {
@@ -368,7 +376,10 @@ fn build_events(
             _ if is_full => break,
             Lookup::Unreachable => deferred.push(change),
             Lookup::Missing => missing.entry(conversation).or_default().push(change.sequence),
-            Lookup::Ready(_) | Lookup::OmittedBefore(_) | Lookup::Positions(_)
+            Lookup::Ready(_)
+            | Lookup::RestrictedEdit(_)
+            | Lookup::OmittedBefore(_)
+            | Lookup::Positions(_)
                 if missing.is_empty() =>
             {
                 let last = position.get_last().max(change.position);
@@ -391,11 +402,11 @@ fn build_events(
                 size_bytes += event.as_ref().map_or(0, Event::measure_size);
                 events.extend(event);
             }
-            Lookup::OmittedBefore(_) | Lookup::Positions(_) => {}
+            Lookup::Ready(None) | Lookup::OmittedBefore(_) | Lookup::Positions(_) => {}
             // A page is consecutive, so it also covers the cached records between missing ones.
-            Lookup::Ready(record) => {
+            Lookup::Ready(Some(_)) | Lookup::RestrictedEdit(_) => {
                 if let Some(sequences) = missing.get_mut(&conversation) {
-                    sequences.extend(record.map(|_| change.sequence));
+                    sequences.push(change.sequence);
                 }
             }
         }
@@ -430,6 +441,7 @@ fn find_record(
         .or_else(|| messaging::find_record(state, conversation, progress))
         // A fetch excludes a tombstone from the unread count.
         && (record.get_payload().is_some() || row.is_none_or(|row| !inboxes.is_unread(reader, row, sequence)))
+        && is_unrestricted(state, reader, conversation, &record)
     {
         return Lookup::Ready(Some(record.into_owned()));
     }
@@ -437,23 +449,27 @@ fn find_record(
         Some((ListedPage::Found(page), _)) => {
             let index = page.records.binary_search_by_key(&sequence, |(sequence, _)| *sequence);
             let record = index.ok().map(|index| &page.records[index].1);
-            let is_deleted = |sequence| inboxes.is_recently_deleted(reader, conversation, sequence);
-            let is_excluded = |row: &Row| {
-                sequence > row.read_sequence && !inboxes.is_unread(reader, row, sequence)
+            let is_deleted = |sequence| {
+                inboxes.is_recently_deleted(reader, conversation, sequence)
+                    || fetched
+                        .tombstones
+                        .iter()
+                        .any(|it| it.contains_record(conversation, sequence))
             };
             let may_be_erased = |record: &Record| match decode_annotation(record) {
                 Some(Content::Edit { target_sequence, .. }) => {
                     is_deleted(target_sequence) || is_deleted(sequence)
                 }
                 Some(_) => is_deleted(sequence),
-                None => {
-                    is_live_message(record)
-                        && (is_deleted(sequence) || row.is_some_and(is_excluded))
-                }
+                None => is_live_message(record) && is_deleted(sequence),
             };
             let is_outdated = fetched.deletion_counts.get(&conversation) < Some(&deletion_count)
                 && record.is_some_and(may_be_erased);
-            if is_outdated { Lookup::Missing } else { Lookup::Ready(record.cloned()) }
+            match record.cloned() {
+                _ if is_outdated => Lookup::Missing,
+                Some(edit) if is_restricted(&edit, page.get_view()) => Lookup::RestrictedEdit(edit),
+                record => Lookup::Ready(record),
+            }
         }
         Some((ListedPage::Lost, _)) => Lookup::Ready(None),
         Some((ListedPage::Unreachable, _)) => Lookup::Unreachable,
@@ -467,9 +483,12 @@ fn build_body(
     lookup: &Lookup,
 ) -> Result<Option<EventBody>, Error> {
     let Change { conversation, kind, sequence, .. } = change;
-    if let Lookup::Ready(Some(record)) = lookup {
+    if let Lookup::Ready(Some(record)) | Lookup::RestrictedEdit(record) = lookup {
         let Membership { service, caller, .. } = membership;
         let mut message = build_message(membership, sequence, record)?;
+        if let Lookup::RestrictedEdit(_) = lookup {
+            withhold_edit(&mut message);
+        }
         if let ConversationKey::Group { .. } = conversation {
             service.apply_blocks_to_event(
                 &*service.host.read_cell(caller.cell)?,

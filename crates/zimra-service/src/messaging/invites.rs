@@ -8,7 +8,7 @@ use zimra_social::messaging::{
     GroupChange, MarkRead, create_invite_error, find_invite, split_title,
 };
 
-use super::conversations::read_conversation;
+use super::conversations::{read_conversation, update_row};
 use super::groups::ChangeRequest;
 use super::{Membership, commit_view};
 use crate::Service;
@@ -38,6 +38,8 @@ pub(super) async fn get_invite(
     let invite = decrypt_invite(service, token)?;
     let found = service.call_cell(invite.0.get_home_cell(), FindInvite(invite, reader)).await?;
     let (inviter, description) = found.ok_or_else(create_invite_error)?;
+    // A member's list must not be behind the title, and only the group's cell knows the members.
+    update_row(Membership { service, caller: reader, conversation: invite.0 }, u64::MAX).await?;
     let publishing = &service.host.read_cell(reader.cell)?.publishing;
     if publishing.is_blocked_between(reader.index, inviter) {
         return Err(ErrorCode::Blocked.into());

@@ -30,7 +30,7 @@ use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::recounts::{create_recount_error, recount_rows};
 use super::stream_passes::read_complete_position;
 use super::stream_position::StreamPosition;
-use super::withheld::exclude_withheld;
+use super::withheld::{continue_deferred_checks, exclude_withheld};
 use crate::Service;
 use crate::block_filter::TitleSenders;
 use crate::page_position::PagePosition;
@@ -84,6 +84,9 @@ async fn read_list(
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     crate::clock::commit_current_rules(service, caller.cell).await?;
+    if matches!(position, SyncPosition::Since(_)) {
+        continue_deferred_checks(service, caller).await?;
+    }
     let mut page = select_rows(service, caller, selection, limit, intents)?;
     let mut outdated_rows = Vec::from_iter(
         service.host.read_cell(caller.cell)?.messaging.inboxes.list_recounts(caller),

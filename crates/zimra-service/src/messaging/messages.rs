@@ -4,19 +4,21 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response, SendOptions};
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode, Timestamp};
 use zimra_social::messaging::{
-    AppendMessage, Content, Preview, RefuseMessage, View, build_sender_preview, decode_content,
-    find_peer_names, get_view, list_unchecked_recipients, needs_deletion_check,
+    AppendMessage, Content, PendingRecords, Preview, RefuseMessage, View, build_sender_preview,
+    decode_content, find_peer_names, get_view, list_unchecked_recipients, needs_deletion_check,
 };
 use zimra_social::streams::{Body, Record};
 
 use super::Membership;
+use super::edit_filter::{is_restricted, withhold_edit};
 use super::message_parts::{build_details, encode_send};
 use super::page_context::Context;
 use super::pages::{PageQuery, read_page};
-use super::read_positions::{detach_position, is_detached, raise_position};
+use super::read_positions::{detach_position, is_detached, is_known_detached, raise_position};
 use super::record_cache::cache_record;
+use super::revealed_tombstones::record_tombstones;
 use super::sender_erasure::close_if_deleted;
-use super::views::merge_send;
+use super::views::{can_merge_own_messages, find_pending, merge_detached_send, merge_send};
 use crate::Service;
 use crate::records::StoredRecord;
 use crate::validation::check_limit;
@@ -25,6 +27,10 @@ use crate::writes::{Caller, NewRecord, WriteOperation};
 /// Asks a conversation's home cell to append a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreMessage(ConversationKey, NewRecord);
+
+/// A [`StoreMessage`] whose sender keeps earlier records unread, and so needs their [`PendingRecords`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreDetachedMessage(StoreMessage);
 
 /// Asks the home cell of `sender` whether it has a block with each of `recipients`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +91,7 @@ async fn send_message(
         check_peer_if_needed(membership).await?;
         append_message(service, message).await?
     } else {
-        Box::pin(send_to_other_cell(membership, message)).await?
+        Box::pin(send_to_other_cell(membership, message, read_sequence)).await?
     };
     if is_detached(membership) {
         let sequence = read_sequence.map_or(stored.sequence, |it| it.min(stored.sequence));
@@ -125,10 +131,23 @@ async fn check_peer(service: &Service, sender: AccountKey, peer: AccountKey) -> 
 async fn send_to_other_cell(
     membership: Membership<'_>,
     message: StoreMessage,
+    read_sequence: Option<u64>,
 ) -> Result<StoredRecord, Error> {
-    let Membership { service, conversation, .. } = membership;
+    let (service, conversation) = (membership.service, membership.conversation);
+    let (cell, mut pending) = (conversation.get_home_cell(), None);
     let StoredMessage { view, created_at, tombstone, receipt, preview } =
-        service.call_cell(conversation.get_home_cell(), message.clone()).await?;
+        if read_sequence.is_some() && can_merge_own_messages(service) {
+            let call = service.call_cell(cell, StoreDetachedMessage(message.clone()));
+            let (stored, records) = *Box::pin(call).await?;
+            pending = Some(records);
+            stored
+        } else {
+            service.call_cell(cell, message.clone()).await?
+        };
+    if read_sequence.is_none() && is_known_detached(membership) && can_merge_own_messages(service) {
+        // The position passes every earlier record.
+        pending = Some(PendingRecords::default());
+    }
     let mut record = message.1.into_record(created_at);
     if let Some(tombstone) = tombstone {
         record.body = tombstone;
@@ -137,7 +156,15 @@ async fn send_to_other_cell(
     // The sender's own event streams need the record as soon as the view commits.
     cache_record(service, conversation, sequence, &record, deletion_count);
     // A list must reflect the send even if the conversation's cell is unreachable by then.
-    merge_send(membership, view, preview).await.map_err(Error::into_unknown_outcome)?;
+    match &pending {
+        Some(pending) => {
+            let read_sequence = read_sequence.unwrap_or(sequence);
+            Box::pin(merge_detached_send(membership, (&view, pending), read_sequence, preview))
+                .await
+        }
+        None => merge_send(membership, view, preview).await,
+    }
+    .map_err(Error::into_unknown_outcome)?;
     Ok(StoredRecord { sequence, record, receipt })
 }
 
@@ -200,6 +227,17 @@ pub(super) async fn store_message(
     Ok(StoredMessage { view, created_at: record.created_at, tombstone, receipt, preview })
 }
 
+pub(super) async fn store_detached_message(
+    service: &Service,
+    StoreDetachedMessage(message): &StoreDetachedMessage,
+) -> Result<Box<(StoredMessage, PendingRecords)>, Error> {
+    let stored = store_message(service, message).await?;
+    // A replica that has the message names at least the records that are still pending.
+    let state = service.host.peek_cell(message.0.get_home_cell()).ok_or(ErrorCode::NotHolder)?;
+    let pending = find_pending(&state, message.0, message.1.sender, &stored.view);
+    Ok(Box::new((stored, pending)))
+}
+
 pub(super) async fn list_messages(
     membership: Membership<'_>,
     range: MessageRange,
@@ -218,8 +256,15 @@ pub(super) async fn read_unfiltered(
 ) -> Result<(Vec<Message>, bool), Error> {
     let query = PageQuery::new(membership.conversation, range, check_limit(limit)?);
     let page = read_page(membership, PageQuery { context: Context::Annotations, ..query }).await?;
-    let mut items = build_messages(membership, page.records.iter().chain(&page.context))?;
-    items.truncate(page.records.len());
+    let mut records = Vec::from_iter(page.records.iter().chain(&page.context));
+    records.sort_by_key(|(sequence, _)| *sequence);
+    let mut items = build_messages(membership, records)?;
+    items.retain(|item| page.context.binary_search_by_key(&item.sequence, |it| it.0).is_err());
+    for (item, (_, record)) in items.iter_mut().zip(&page.records) {
+        if is_restricted(record, page.get_view()) {
+            withhold_edit(item);
+        }
+    }
     Ok((items, page.has_more))
 }
 
@@ -248,6 +293,9 @@ pub(super) fn build_message(
     record: &Record,
 ) -> Result<Message, Error> {
     let cipher = &membership.service.shared.cipher;
+    if record.get_payload().is_none() {
+        record_tombstones(membership, &[sequence]);
+    }
     let (content, parts) = decode_content(record)?;
     let content = match content {
         Content::Text(text) => MessageContent::Text(text),

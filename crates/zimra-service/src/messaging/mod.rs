@@ -13,6 +13,7 @@ mod batch_limit;
 mod change_archive;
 mod conversations;
 mod deletions;
+mod edit_filter;
 mod event_batch;
 mod events;
 mod groups;
@@ -30,6 +31,7 @@ mod promotions;
 mod read_positions;
 mod record_cache;
 mod recounts;
+mod revealed_tombstones;
 mod row_settings;
 mod sender_erasure;
 mod stream_credit;
@@ -48,8 +50,8 @@ use std::time::Duration;
 use zimra_protocol::api::{ConversationRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, ConversationId, ConversationKey, Error};
 use zimra_social::messaging::{
-    CloseIntent, Effect, MarkRead, MergeNames, MergePage, MergeSend, ReadState, Recount,
-    ResolveIntent, SetPreview, View, create_not_found_error,
+    CloseIntent, Effect, MarkRead, MergeNames, MergeOwnMessages, MergePage, MergeSend,
+    PendingRecords, ReadState, Recount, ResolveIntent, SetPreview, View, create_not_found_error,
 };
 use zimra_social::publishing::CloseDirect;
 
@@ -84,7 +86,7 @@ use events::{PollEvents, PollSchedule};
 use groups::{CommitChange, MemberAction, MemberChange, TitleChange};
 use intents::FindMessage;
 use invites::{FindInvite, InviteAcceptance, InviteChange};
-use messages::{AreAllBlocked, MessageSend, StoreMessage, StoredMessage};
+use messages::{AreAllBlocked, MessageSend, StoreDetachedMessage, StoreMessage, StoredMessage};
 use pages::{Page, ReadPages};
 use positions::PositionsUpdate;
 use recounts::BuildRecount;
@@ -98,6 +100,7 @@ pub(crate) struct WorkerState {
     waiters: waiters::Waiters,
     erasure_schedule: sender_erasure::ErasureSchedule,
     record_cache: RefCell<record_cache::RecordCache>,
+    revealed_tombstones: revealed_tombstones::RevealedTombstones,
     backlog_cache: backlog_cache::BacklogCache,
     batch_budget: batch_limit::BatchBudget,
     send_count: Cell<u64>,
@@ -112,7 +115,7 @@ pub(crate) struct WorkerState {
 define_cell_calls! {
     Messaging(service, cell, call) {
         StoreMessage -> StoredMessage = messages::store_message(service, call).await,
-        MergePage -> () = service.propose_command(cell, call.clone()).await,
+        MergePage -> () = views::merge_forwarded_page(service, cell, call).await,
         MergeSend -> () = service.propose_command(cell, call.clone()).await,
         SetPreview -> () = service.propose_command(cell, call.clone()).await,
         GetReadState -> ReadState = Box::pin(conversations::get_read_state(service, call)).await,
@@ -138,6 +141,9 @@ define_cell_calls! {
         FindInvite -> Option<(AccountKey, zimra_protocol::api::Invite)> = invites::read_invite(service, call),
         MarkRead -> () = service.propose_command(cell, call.clone()).await,
         GetAdmissions -> Vec<Admission> = admission::get_admissions(service, cell, call),
+        StoreDetachedMessage -> Box<(StoredMessage, PendingRecords)> =
+            Box::pin(messages::store_detached_message(service, call)).await,
+        MergeOwnMessages -> () = service.propose_command(cell, call.clone()).await,
     }
 }
 

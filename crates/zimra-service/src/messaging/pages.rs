@@ -10,12 +10,12 @@ use zimra_protocol::api::{AccountSummary, MessageRange, Role};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
-    Progress, SetPreview, Summary, create_not_found_error, is_live_message,
+    Progress, SetPreview, Summary, View, create_not_found_error, is_live_message,
 };
 use zimra_social::streams::{Record, StreamKey};
 
 use super::page_context::{
-    Context, list_annotation_ranges, read_shown_records, select_annotations,
+    Context, read_shown_records, select_annotation_ranges, select_annotations,
 };
 use super::views::get_listed_sequence;
 use super::{Membership, ReportedView, commit_view};
@@ -96,6 +96,10 @@ impl Page {
     /// Returns the version of the conversation, which can be after the records.
     pub(super) fn get_progress(&self) -> Progress {
         self.report.view.progress
+    }
+
+    pub(super) fn get_view(&self) -> &View {
+        &self.report.view
     }
 
     /// Returns the number of further records that probably fill the page to `max_bytes`.
@@ -212,10 +216,11 @@ pub(super) async fn read_local_pages(
                 }
                 result => result?,
             };
-            let (page_ranges, has_more) = report.view.select_page(range, limit as u64);
-            if let Some(last) = page_ranges.last().filter(|_| context == Context::Annotations) {
-                let ranges =
-                    list_annotation_ranges(&state, conversation, &report.view, *last.end());
+            let (mut page_ranges, mut has_more) = report.view.select_page(range, limit as u64);
+            if context == Context::Annotations {
+                let (source, page) =
+                    ((conversation, &report.view), (&mut page_ranges, &mut has_more));
+                let ranges = select_annotation_ranges(&state, source, range, page);
                 annotation_ranges
                     .extend(ranges.into_iter().map(|it| (pages.len(), (conversation.into(), it))));
             }
@@ -300,10 +305,7 @@ async fn complete_context(
     page: &mut Page,
     query: &PageQuery,
 ) -> Result<bool, Error> {
-    let (Some(&(first, _)), Some((last, record))) = (page.records.first(), page.records.last())
-    else {
-        return Ok(false);
-    };
+    let Some((last, record)) = page.records.last() else { return Ok(false) };
     if query.context == Context::ShownRecords && record.is_auxiliary() {
         page.context =
             Box::pin(read_shown_records(service, query.conversation, &page.report.view, *last))
@@ -311,8 +313,8 @@ async fn complete_context(
     }
     let has_tombstone =
         page.records.iter().chain(&page.context).any(|(_, it)| it.get_payload().is_none());
-    if query.context == Context::Annotations {
-        select_annotations(&mut page.context, first..=*last);
+    if query.context == Context::Annotations && !page.context.is_empty() {
+        select_annotations(&mut page.context, &page.records);
     }
     Ok(has_tombstone)
 }

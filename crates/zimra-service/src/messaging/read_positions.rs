@@ -17,6 +17,15 @@ pub(super) fn is_detached(Membership { service, caller, conversation }: Membersh
         .is_none_or(|state| state.messaging.inboxes.is_read_position_detached(caller, conversation))
 }
 
+/// Returns whether any replica of the caller's cell shows that the row is detached, which is permanent.
+pub(super) fn is_known_detached(
+    Membership { service, caller, conversation }: Membership<'_>,
+) -> bool {
+    (service.host.peek_cell(caller.cell)).is_some_and(|state| {
+        state.messaging.inboxes.is_read_position_detached(caller, conversation)
+    })
+}
+
 /// Precedes a send that has a `read_sequence`.
 pub(super) async fn detach_position(membership: Membership<'_>) -> Result<(), Error> {
     let Membership { service, caller, conversation } = membership;
@@ -48,7 +57,7 @@ pub(super) async fn raise_position(membership: Membership<'_>, sequence: u64) ->
         service.call_cell(caller.cell, command).await.map_err(Error::into_unknown_outcome)?;
     }
     if needs_recount {
-        // The next list would do it too, but the conversation's cell may be unreachable by then.
+        // Only the rules of 0.6.0 leave one. The next list would do it too, but the conversation's cell may be unreachable by then.
         service.spawn_task(async move |service| {
             drop(recount_rows(&service, caller, vec![conversation]).await)
         });

@@ -85,8 +85,11 @@ impl ChangeLog {
 
     /// Returns whether the log holds a change that `push_change` added.
     pub(super) fn contains_change(&self, row_index: u32, kind: ChangeKind, sequence: u64) -> bool {
-        let entry = Entry { kind, row_index, first_sequence: sequence, position_count: 1 };
-        self.entries.iter().rev().take(MAX_ENTRY_COUNT).any(|it| *it == entry)
+        self.entries.iter().rev().take(MAX_ENTRY_COUNT).any(|it| {
+            let offset = sequence.checked_sub(it.first_sequence);
+            (it.kind, it.row_index) == (kind, row_index)
+                && offset.is_some_and(|offset| offset < it.position_count.into())
+        })
     }
 
     pub(super) fn get_last_position(&self) -> u64 {

@@ -8,8 +8,9 @@ use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
     AppendAnnotation, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits, ExcludeWithheld,
-    IntentId, LatePreview, NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent,
-    SetContactPolicy, SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
+    IntentId, LatePreview, MergeOwnMessages, NamesUpdate, Preview, RefuseConversation,
+    RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing, StreamPass,
+    StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -311,5 +312,6 @@ define_requests! {
         CreateUnconfirmedGroup -> ConversationKey,
         ConfirmMember -> (),
         ExcludeWithheld -> (),
+        MergeOwnMessages -> (),
     }
 }

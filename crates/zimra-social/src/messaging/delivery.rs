@@ -13,6 +13,7 @@ use super::content::is_live_message;
 use super::conversations::Conversations;
 use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
 use super::inbox::{Inboxes, Update};
+use super::own_messages::merge_own_messages;
 use super::peer_names::handle_row_changes;
 use super::pending::PendingRecords;
 use super::positions::PositionKind;
@@ -72,12 +73,13 @@ impl Topic {
         }
     }
 
-    /// Returns the [`Self::OwnMessage`] of the record `sequence` of a [`Self::Records`], if the cell
-    /// of `state` still has that record and its sender lives in another.
+    /// Returns the [`Self::OwnMessage`] of the record `sequence` of a [`Self::Records`], if its sender
+    /// lives in another cell than that of `state`.
     pub fn find_own_message(self, state: &CellState, sequence: u64) -> Option<Self> {
         let Self::Records(conversation) = self else { return None };
         let record = state.streams.get_tail_record(conversation.into(), sequence);
-        let sender = record.filter(is_message)?.sender;
+        let find_indexed = || *state.messaging.unsettled_records.get(&(conversation, sequence))?;
+        let sender = record.filter(is_message).map(|it| it.sender).or_else(find_indexed)?;
         (sender.cell != state.cell).then_some(Self::OwnMessage(conversation, sender))
     }
 
@@ -357,10 +359,10 @@ pub fn build_notices(
     notices.into_iter().map(move |(cell, mut notice)| {
         notice.update.sender.take_if(|sender| sender.cell != cell);
         let mut pending = unsettled.select_for_cell(state, update.conversation, cell, last_passed);
-        // The notice raises the read position of its sender past all of their earlier messages.
-        pending
-            .own_sequences
-            .retain(|&it, own| Some(it) != notice.update.sender || *own > sequence);
+        pending.own_sequences.retain(|&(sender, own_sequence)| {
+            (Some(sender), own_sequence) != (notice.update.sender, sequence)
+                && !matches!(topic, Topic::OwnMessage(_, recipient) if recipient != sender)
+        });
         let kind = match topic {
             Topic::DeletionV2(_, number) => {
                 let notice = DeletionNoticeV2 { notice, number, first_pending_number: 0 };
@@ -413,11 +415,10 @@ pub(crate) fn apply_overtaking(
     for ((index, spans), known_sequence) in recipients.into_iter().zip(known_sequences) {
         let (owner, conversation) = (AccountKey { cell: state.cell, index }, update.conversation);
         state.messaging.inboxes.exclude_changes(owner, conversation, &pending, known_sequence);
-        if let Some(&last_sequence) = pending.own_sequences.get(&owner) {
-            let view = View { progress: Progress { last_sequence, deletion_count: 0 }, spans };
-            let command = MergeView { index, conversation, view, is_sender: true, now: update.now };
-            merge_view(state, command, &[], effects);
-        }
+        let view = View { progress: update.progress, spans };
+        let merge = MergeView { index, conversation, view, is_sender: false, now: update.now };
+        let own_sequences = Vec::from_iter(pending.list_own_sequences(owner));
+        merge_own_messages(state, merge, &own_sequences, effects);
     }
 }
 
@@ -520,6 +521,10 @@ pub(super) fn merge_view(
     }
     let sender = is_sender.then_some(AccountKey { cell: state.cell, index });
     let update = Update { conversation, progress, deleted_sequence: None, sender, now };
+    if let Some(sender) = sender.filter(|_| state.clock.get_rules() >= Rules::V0_7) {
+        let inboxes = &mut state.messaging.inboxes;
+        inboxes.require_detached_recount(sender, conversation, progress.last_sequence);
+    }
     let notice = Notice { update, recipients: smallvec![(index, spans)] };
     apply_notice(state, &notice, excluded_sequences, effects);
 }

@@ -69,6 +69,9 @@ pub struct Inboxes {
     pub(crate) evictions: Evictions,
     /// The rows after a [`super::DetachReadPosition`].
     pub(crate) detached_rows: Table<RowId, ()>,
+    /// The accounts whose inboxes were full at the change to [`Rules::V0_7`]. Only those can have lost
+    /// a row to the rules before [`Rules::V0_5`].
+    pub(crate) formerly_full_inboxes: Table<u32, ()>,
 }
 
 impl Inboxes {
@@ -145,12 +148,27 @@ impl Inboxes {
         conversation: ConversationKey,
         sequence: u64,
     ) -> bool {
+        self.contains_change(owner, conversation, (ChangeKind::Deleted, sequence))
+    }
+
+    /// Returns whether the record `sequence` is among the last events of `owner`, who may then read it.
+    pub fn is_recently_logged(
+        &self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequence: u64,
+    ) -> bool {
+        self.contains_change(owner, conversation, (ChangeKind::Message, sequence))
+    }
+
+    fn contains_change(
+        &self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        (kind, sequence): (ChangeKind, u64),
+    ) -> bool {
         self.find_row(owner, conversation).is_some_and(|row_index| {
-            self.get_inbox(owner).log.contains_change(
-                row_index as u32,
-                ChangeKind::Deleted,
-                sequence,
-            )
+            self.get_inbox(owner).log.contains_change(row_index as u32, kind, sequence)
         })
     }
 
@@ -253,7 +271,8 @@ impl Inboxes {
             inbox.log.remove_expired_entries(clock.resolve_time(update.now));
         }
         let previous_position = inbox.log.get_last_position();
-        let was_full = inbox.rows.len() >= MAX_LISTED_CONVERSATIONS;
+        let was_full = inbox.rows.len() >= MAX_LISTED_CONVERSATIONS
+            && (rules < Rules::V0_7 || self.formerly_full_inboxes.contains_key(&owner.index));
         let (inbox, row_index, mut changes) = match inbox.find_row(key) {
             Ok(row_index) => (inbox, row_index, RowChanges::default()),
             Err(_) => {
@@ -305,6 +324,7 @@ impl Inboxes {
                     &row,
                     previous.last_sequence,
                     last_sequence,
+                    rules,
                 );
             let lost = find_lost_membership(spans, &passed).filter(|_| rules >= Rules::V0_5);
             let absences = lost.into_iter().chain(list_absences(spans, passed));
@@ -385,6 +405,43 @@ impl Inboxes {
         }
     }
 
+    /// Excludes the messages `sequences` of `owner` from a detached row that an update has just changed.
+    pub(super) fn exclude_own_messages(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequences: &[u64],
+    ) {
+        let Some(&row) = self.get_row(owner, conversation) else { return };
+        for &sequence in sequences.iter().filter(|&&it| it > row.read_sequence) {
+            self.exclusions.set_bits((owner.index, row.key), sequence..sequence + 1);
+        }
+        if sequences.iter().any(|&it| it <= row.progress.last_sequence) {
+            self.mark_row_used(owner, conversation);
+        }
+    }
+
+    /// Precedes a view that ends at the message `sequence` of `owner`, and names no other exclusion. Its
+    /// proposer expected that to raise the read position, which is wrong if the row was detached since.
+    pub(super) fn require_detached_recount(
+        &mut self,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequence: u64,
+    ) {
+        if self.is_read_position_detached(owner, conversation)
+            && let Some(key) = RowKey::new(owner, conversation)
+        {
+            let known = self.get_row(owner, conversation).map_or(0, |it| it.progress.last_sequence);
+            self.exclusions.extend_recount((owner.index, key), known + 1..sequence);
+        }
+    }
+
+    pub(super) fn record_full_inboxes(&mut self) {
+        let inboxes = self.inboxes.iter().filter(|it| it.1.rows.len() >= MAX_LISTED_CONVERSATIONS);
+        inboxes.for_each(|(index, _)| _ = self.formerly_full_inboxes.insert(index, ()));
+    }
+
     /// Makes a list by `since` return the row of `conversation` again. No rules before 0.5.0 do so.
     pub(super) fn mark_row_changed(
         &mut self,
@@ -451,17 +508,20 @@ impl Inboxes {
         }
     }
 
-    /// Changes the row of `conversation` with its [`Recount`], or now if that has finished.
+    /// Changes the row of `conversation` with its [`Recount`] and its [`super::ExcludeWithheld`], or now
+    /// if both have finished. A change at each read would keep a pass by `since` from ending.
     pub(super) fn defer_recount(
         &mut self,
         owner: AccountKey,
         conversation: ConversationKey,
+        rules: Rules,
         effects: &mut Effects,
     ) {
-        let row_id = RowKey::new(owner, conversation).map(|key| (owner.index, key));
-        match row_id.filter(|it| self.exclusions.recounts.contains_key(it)) {
-            Some(row_id) => _ = self.exclusions.deferred_recounts.insert(row_id, ()),
-            None => self.mark_row_changed(owner, conversation, effects),
+        let Some(key) = RowKey::new(owner, conversation) else { return };
+        let is_check_deferred =
+            rules >= Rules::V0_7 && self.withheld.defer_recount((owner.index, key));
+        if !self.exclusions.defer_recount((owner.index, key)) && !is_check_deferred {
+            self.mark_row_changed(owner, conversation, effects);
         }
     }
 

@@ -25,6 +25,7 @@ mod import;
 mod inbox;
 mod intents;
 mod invites;
+mod own_messages;
 mod own_notices;
 mod peer_names;
 mod pending;
@@ -32,6 +33,7 @@ mod positions;
 mod previews;
 mod reconciliation;
 mod refusals;
+mod request_changes;
 mod row;
 mod row_settings;
 mod sends;
@@ -79,6 +81,7 @@ pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use invites::{create_invite_error, find_invite};
+pub use own_messages::MergeOwnMessages;
 pub use own_notices::{build_sender_preview, is_notice_merged};
 pub use peer_names::{
     Names, NamesNotice, NamesUpdate, NumberedNamesNotice, VersionedNames, build_names_notices,
@@ -89,7 +92,7 @@ pub(crate) use peer_names::{
     publish_revision,
 };
 pub use pending::PendingRecords;
-pub(crate) use pending::settle_records;
+pub(crate) use pending::{find_entry_record, list_deferred_records, settle_records};
 pub(crate) use positions::apply_position_notice;
 pub(crate) use positions::withholds_position;
 pub use positions::{
@@ -104,6 +107,7 @@ pub use previews::{
 };
 pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
 pub use refusals::{NewConversation, RefuseConversation, RequireAdmin, require_admin};
+pub(crate) use request_changes::RequestSnapshot;
 pub use row::{Row, RowRange};
 pub(crate) use row_settings::handle_block_changed;
 pub use row_settings::{
@@ -122,7 +126,7 @@ pub use titles::split_title;
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 pub(crate) use withheld::migrate_blocks;
-pub use withheld::{ExcludeWithheld, hash_senders};
+pub use withheld::{ExcludeWithheld, hash_senders, is_check_deferred, list_deferred_checks};
 
 use self::applied_numbers::AppliedNumbers;
 use crate::outbox::DeliveryClass;
@@ -210,6 +214,12 @@ pub(crate) fn apply_stream_command(
             state.messaging.previews.merge_preview(conversation, preview, account_count, rules);
         }
     })
+}
+
+/// Converts the inboxes to [`crate::Rules::V0_7`].
+pub(crate) fn migrate_inboxes(state: &mut CellState, effects: &mut Effects) {
+    state.messaging.inboxes.record_full_inboxes();
+    withheld::repair_withheld_rows(state, effects);
 }
 
 /// Returns the error for a conversation that does not exist, or that the account is not in.
@@ -338,7 +348,7 @@ pub(crate) fn apply_command(
         Command::DeferRecounts(DeferRecounts { index, conversations }) => {
             let owner = AccountKey { cell: state.cell, index };
             for conversation in conversations {
-                state.messaging.inboxes.defer_recount(owner, conversation, effects);
+                state.messaging.inboxes.defer_recount(owner, conversation, rules, effects);
             }
             Ok(Outcome::DeferRecounts(()))
         }
@@ -373,15 +383,20 @@ pub(crate) fn apply_command(
             row_settings::update_row(state, &command, effects).map(Outcome::UpdateRow)
         }
         Command::SetContactPolicy(command) => {
-            row_settings::set_contact_policy(state, &command).map(Outcome::SetContactPolicy)
+            row_settings::set_contact_policy(state, &command, effects)
+                .map(Outcome::SetContactPolicy)
         }
         Command::RefuseConversation(command) => {
             refusals::refuse_conversation(state, &command).map(Outcome::RefuseConversation)
         }
         Command::RequireAdmin(command) => require_admin(state, &command).map(Outcome::RequireAdmin),
         Command::ExcludeWithheld(command) => {
-            withheld::exclude_withheld(state, command);
+            withheld::exclude_withheld(state, command, effects);
             Ok(Outcome::ExcludeWithheld(()))
+        }
+        Command::MergeOwnMessages(command) => {
+            own_messages::apply_own_messages(state, command, effects);
+            Ok(Outcome::MergeOwnMessages(()))
         }
         Command::Barrier(Barrier) => Ok(Outcome::Barrier(())),
         Command::ArchiveChanges(command) => {

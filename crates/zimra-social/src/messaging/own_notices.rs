@@ -39,7 +39,7 @@ pub fn is_notice_merged(state: &CellState, notice: &outbox::Notice) -> bool {
     let is_only_recipient =
         |it: &AccountKey| notice.recipients.iter().all(|(index, _)| *index == it.index);
     let Some(sender) = update.sender.filter(is_only_recipient) else { return false };
-    let own_sequence = pending.and_then(|it| it.own_sequences.get(&sender).copied());
+    let own_sequence = pending.and_then(|it| it.list_own_sequences(sender).next_back());
     let sequence = update.progress.last_sequence.max(own_sequence.unwrap_or(0));
     messaging.inboxes.get_row(sender, update.conversation).is_some_and(|row| {
         row.read_sequence >= sequence

@@ -4,8 +4,11 @@
 //! owner's message, would count it as unread until that record's own notice arrives. The outbox keeps
 //! each topic until its destination has committed it. So an update that also names the records whose
 //! topics are still there leaves nothing unknown.
+//!
+//! It names every own message, because one does not raise the position of a detached row past the
+//! earlier ones. The backlog merges those of a sender into one entry, so they stay in the index.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +17,11 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey};
 use super::delivery::Topic;
 use super::series::Series;
 use crate::outbox::{self, DeliveryClass};
-use crate::{CellState, Table};
+use crate::{CellState, Rules, Table};
 
 /// Indexes the outbox's unsettled entries by conversation and sequence number. It has the sender of
-/// each message from another cell, and `None` for each change to a group.
+/// each message from another cell, and `None` for each change to a group. From [`Rules::V0_7`] on, a
+/// message also stays while the backlog has its [`Topic::OwnMessage`].
 pub(crate) type UnsettledRecords = Table<(ConversationKey, u64), Option<AccountKey>>;
 
 /// The records of one conversation that are no unread messages, and of which one cell may not know.
@@ -25,8 +29,9 @@ pub(crate) type UnsettledRecords = Table<(ConversationKey, u64), Option<AccountK
 pub struct PendingRecords {
     /// The changes to the group, as ascending ranges.
     pub changes: Vec<Range<u64>>,
-    /// The newest message of each sender. It may follow the update.
-    pub own_sequences: BTreeMap<AccountKey, u64>,
+    /// The messages of each sender. The newest may follow the update. Version 0.6.0 sends only that
+    /// one, and decodes the set as a map, which keeps it.
+    pub own_sequences: BTreeSet<(AccountKey, u64)>,
 }
 
 impl PendingRecords {
@@ -40,7 +45,7 @@ impl PendingRecords {
             (Self::default(), (conversation, 0)..=(conversation, last_sequence));
         for (&(_, sequence), sender) in state.messaging.unsettled_records.range(keys) {
             match *sender {
-                Some(sender) => drop(pending.own_sequences.insert(sender, sequence)),
+                Some(sender) => drop(pending.own_sequences.insert((sender, sequence))),
                 None => push_range(&mut pending.changes, sequence..sequence + 1),
             }
         }
@@ -74,12 +79,11 @@ impl PendingRecords {
         ranges.into_iter().for_each(|range| push_range(&mut pending.changes, range));
 
         let [first, last] = [0, u32::MAX].map(|index| AccountKey { cell, index });
-        pending.own_sequences.extend(self.own_sequences.range(first..=last));
+        pending.own_sequences.extend(self.own_sequences.range((first, 0)..=(last, u64::MAX)));
         let to_message = |sender| Topic::OwnMessage(conversation, sender);
         for (topic, entry) in list_backlog(to_message(first), to_message(last)) {
             if let outbox::Topic::Messaging(Topic::OwnMessage(_, sender)) = topic {
-                let sequence = pending.own_sequences.entry(sender).or_default();
-                *sequence = entry.versions.last.max(*sequence);
+                pending.own_sequences.insert((sender, entry.versions.last));
             }
         }
         pending
@@ -91,6 +95,11 @@ impl PendingRecords {
         let ranges = self.changes[first..].iter();
         let ranges = ranges.map(move |it| it.start.max(sequences.start)..it.end.min(sequences.end));
         ranges.take_while(|range| !range.is_empty())
+    }
+
+    /// Lists the messages of `sender` in ascending order.
+    pub fn list_own_sequences(&self, sender: AccountKey) -> impl DoubleEndedIterator<Item = u64> {
+        self.own_sequences.range((sender, 0)..=(sender, u64::MAX)).map(|&(_, sequence)| sequence)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -106,14 +115,57 @@ fn push_range(ranges: &mut Vec<Range<u64>>, new: Range<u64>) {
     }
 }
 
-/// Removes the records of the `entries` that are about to leave their queue.
-pub(crate) fn settle_records(
-    records: &mut UnsettledRecords,
-    entries: impl Iterator<Item = (u64, outbox::Topic, u64)>,
-) {
-    for (_, topic, sequence) in entries {
-        if let outbox::Topic::Messaging(Topic::Records(key) | Topic::GroupChange(key, _)) = topic {
-            records.remove(&(key, sequence));
+/// Returns the newest message of `sender` whose [`Topic::OwnMessage`] is in the backlog.
+fn find_deferred_sequence(
+    state: &CellState,
+    conversation: ConversationKey,
+    sender: AccountKey,
+) -> Option<u64> {
+    let topic = outbox::Topic::Messaging(Topic::OwnMessage(conversation, sender));
+    let queue = state.outbox.get_queue(DeliveryClass::Interactive);
+    queue.list_backlog_range(sender.cell, topic..=topic).next().map(|it| it.1.versions.last)
+}
+
+/// Lists the records that the backlog keeps in the index for `topics`.
+pub(crate) fn list_deferred_records(
+    state: &CellState,
+    topics: impl Iterator<Item = outbox::Topic>,
+) -> Vec<(ConversationKey, u64)> {
+    let mut keys = Vec::new();
+    for topic in topics.filter(|_| state.clock.get_rules() >= Rules::V0_7) {
+        if let outbox::Topic::Messaging(Topic::OwnMessage(conversation, sender)) = topic
+            && let Some(last) = find_deferred_sequence(state, conversation, sender)
+        {
+            let records =
+                state.messaging.unsettled_records.range((conversation, 0)..=(conversation, last));
+            keys.extend(records.filter(|it| *it.1 == Some(sender)).map(|it| *it.0));
+        }
+    }
+    keys
+}
+
+/// Returns the key in the index of the record of a queue's entry.
+pub(crate) fn find_entry_record(
+    (_, topic, sequence): (u64, outbox::Topic, u64),
+) -> Option<(ConversationKey, u64)> {
+    match topic {
+        outbox::Topic::Messaging(Topic::Records(key) | Topic::GroupChange(key, _)) => {
+            Some((key, sequence))
+        }
+        _ => None,
+    }
+}
+
+/// Removes the records `keys`, whose entries have left the outbox, unless the backlog keeps them.
+pub(crate) fn settle_records(state: &mut CellState, keys: Vec<(ConversationKey, u64)>) {
+    let may_be_deferred = state.clock.get_rules() >= Rules::V0_7
+        && !state.outbox.get_queue(DeliveryClass::Interactive).backlog.is_empty();
+    for key @ (conversation, sequence) in keys {
+        let is_deferred = may_be_deferred
+            && matches!(state.messaging.unsettled_records.get(&key), Some(&Some(sender))
+                if find_deferred_sequence(state, conversation, sender) >= Some(sequence));
+        if !is_deferred {
+            state.messaging.unsettled_records.remove(&key);
         }
     }
 }

@@ -436,7 +436,8 @@ pub struct Summary {
 }
 
 /// Returns the summary of `row`, if the cell of `state` has all of it.
-/// A tombstone that still counts as unread must be fetched, which excludes it.
+/// A tombstone that still counts as unread must be fetched, which excludes it. So must a live
+/// message whose latest edit is erased, because an earlier edit may take its position.
 pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<Summary> {
     let (conversation, sequence) = (row.key.to_conversation(reader), row.progress.last_sequence);
     let preview = state.messaging.previews.previews.get(&conversation);
@@ -468,6 +469,12 @@ pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<
     if let Some((sequence, record)) = shown.first()
         && record.get_payload().is_none()
         && state.messaging.inboxes.is_unread(reader, row, *sequence)
+    {
+        return None;
+    }
+    if let [(_, message), (_, edit)] = &shown[..]
+        && message.get_payload().is_some()
+        && edit.get_payload().is_none()
     {
         return None;
     }

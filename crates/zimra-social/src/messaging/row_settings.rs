@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{ContactPolicy, ConversationState, RowStatus};
 use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
+use super::request_changes::RequestSnapshot;
 use super::row::{Row, RowKey};
 use super::unread::RowId;
-use super::withheld::check_row;
-use super::{ChangeKind, SetReadSharing, create_not_found_error, find_summary, split_title};
+use super::withheld::{check_row, may_show_sender};
+use super::{ChangeKind, SetReadSharing, create_not_found_error};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Rules, Table};
@@ -155,13 +156,16 @@ pub(super) fn update_row(
 pub(super) fn set_contact_policy(
     state: &mut CellState,
     SetContactPolicy(sharing, policy): &SetContactPolicy,
+    effects: &mut Effects,
 ) -> Result<(), Error> {
     if !state.accounts.is_repeated_write(sharing.index, sharing.write)? {
+        let requests = RequestSnapshot::from_state(state, sharing.index, None);
         let policies = &mut state.messaging.row_settings.policies;
         match *policy == ContactPolicy::default() {
             true => policies.remove(&sharing.index),
             false => policies.insert(sharing.index, *policy),
         };
+        requests.mark_changed_rows(state, effects);
     }
     super::positions::set_read_sharing(state, sharing)
 }
@@ -183,12 +187,7 @@ pub(crate) fn handle_block_changed(
     let conversations = state.messaging.inboxes.list_conversations(owner);
     for group in Vec::from_iter(conversations.filter(|it| it.find_peer(owner).is_none())) {
         let may_change_count = check_row(state, owner, group);
-        let may_show_other = |row: &&Row| {
-            find_summary(state, owner, row).is_none_or(|it| {
-                it.shown_records.iter().any(|(_, record)| record.sender == other)
-                    || it.title.is_some_and(|title| split_title(group, &title).1 == Some(other))
-            })
-        };
+        let may_show_other = |row: &Row| may_show_sender(state, owner, row, |it| it == other);
         let row = state.messaging.inboxes.get_row(owner, group);
         keys.extend(row.filter(|row| may_change_count || may_show_other(row)).map(|row| row.key));
     }

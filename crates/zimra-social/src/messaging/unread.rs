@@ -126,7 +126,7 @@ pub(crate) struct Exclusions {
     pub(crate) blocks: Table<(RowId, u64), u64>,
     /// The records whose exclusions a forced recovery, or the rules before [`Rules::V0_5`], may have lost.
     pub(crate) recounts: Table<RowId, Range<u64>>,
-    /// Those of `recounts` that a list has shown without numbers.
+    /// Those of `recounts` that a read has shown unfinished. Their rows change when they finish.
     pub(crate) deferred_recounts: Table<RowId, ()>,
 }
 
@@ -176,20 +176,23 @@ impl Exclusions {
     }
 
     /// Excludes the owner's message `sequence` from a row that ended at `known_sequence`, and returns
-    /// whether that is new. An update names only the newest own message and no other exclusion before
-    /// it, so the records that came with it need a recount.
+    /// whether that is new. Before [`Rules::V0_7`], an update named only the newest own message, so
+    /// the records that came with it need a recount.
     pub(super) fn exclude_own_message(
         &mut self,
         row_id: RowId,
         row: &Row,
         known_sequence: u64,
         sequence: u64,
+        rules: Rules,
     ) -> bool {
         if sequence <= row.read_sequence || !self.set_bits(row_id, sequence..sequence + 1) {
             return false;
         }
-        let last_certain = if sequence > known_sequence { known_sequence } else { 0 };
-        self.extend_recount(row_id, last_certain.max(row.read_sequence) + 1..sequence);
+        if rules < Rules::V0_7 {
+            let last_certain = if sequence > known_sequence { known_sequence } else { 0 };
+            self.extend_recount(row_id, last_certain.max(row.read_sequence) + 1..sequence);
+        }
         true
     }
 
@@ -199,6 +202,11 @@ impl Exclusions {
             let recount = self.recounts.get_or_insert_with(row, || sequences.clone());
             *recount = recount.start.min(sequences.start)..recount.end.max(sequences.end);
         }
+    }
+
+    /// Defers the recount of `row`, and returns whether it has one.
+    pub(super) fn defer_recount(&mut self, row: RowId) -> bool {
+        self.recounts.contains_key(&row).then(|| self.deferred_recounts.insert(row, ())).is_some()
     }
 
     /// Removes all that the set has of `row`, and returns whether it had any bit or recount.

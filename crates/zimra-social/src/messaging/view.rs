@@ -102,9 +102,15 @@ pub struct View {
 
 impl View {
     /// Returns whether the account may read the record `sequence`.
-    pub(super) fn contains_record(&self, sequence: u64) -> bool {
+    pub fn contains_record(&self, sequence: u64) -> bool {
         sequence <= self.progress.last_sequence
             && self.spans.iter().any(|span| span.contains_record(sequence))
+    }
+
+    /// Returns the view of an account that has never been absent from `conversation`, up to the same end.
+    pub fn add_absences(&self, state: &CellState, conversation: ConversationKey) -> Self {
+        let spans = exclude_gaps(&[Span::ALL], state, conversation);
+        Self { progress: self.progress, spans }
     }
 
     /// Returns the sequence numbers of a page in ascending order, and whether more records follow

@@ -4,15 +4,16 @@
 //! cell has the sender of most records as they arrive. The others are that set's recount, for which a
 //! read asks the group's cell.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, ConversationKey};
 
-use super::row::Row;
-use super::{Progress, find_record};
-use crate::CellState;
+use super::row::{Row, RowKey};
+use super::{Progress, find_record, find_summary, split_title};
+use crate::{CellState, Effects, Rules};
 
 /// The newest records of a row whose senders one command looks up.
 const MAX_LOOKUP_COUNT: usize = 64;
@@ -45,7 +46,7 @@ pub(super) fn find_checked_sequence(
     conversation: ConversationKey,
 ) -> Option<u64> {
     if matches!(conversation, ConversationKey::Direct(..))
-        || state.clock.get_rules() < crate::Rules::V0_6
+        || state.clock.get_rules() < Rules::V0_6
         || state.publishing.blocks.list_withheld_senders(owner.index).next().is_none()
     {
         return None;
@@ -106,15 +107,18 @@ pub(super) fn check_row(
     conversation: ConversationKey,
 ) -> bool {
     let inboxes = &mut state.messaging.inboxes;
-    let row_id = inboxes.get_row(owner, conversation).map(|row| (owner.index, row.key));
-    let had_withheld = row_id.is_some_and(|it| inboxes.withheld.remove_row(it));
+    // An evicted row is checked from its start when it returns.
+    let key = RowKey::new(owner, conversation).filter(|_| {
+        state.clock.get_rules() >= Rules::V0_7 || inboxes.get_row(owner, conversation).is_some()
+    });
+    let had_withheld = key.is_some_and(|key| inboxes.withheld.remove_row((owner.index, key)));
     let has_withheld = find_checked_sequence(state, owner, conversation).is_some()
         && check_new_records(state, owner, conversation, 0);
     had_withheld || has_withheld
 }
 
-/// Applies [`check_row`] to the groups of each account that has a block from before [`crate::Rules::V0_6`].
-pub(crate) fn migrate_blocks(state: &mut CellState, effects: &mut crate::Effects) {
+/// Applies [`check_row`] to the groups of each account that has a block from before [`Rules::V0_6`].
+pub(crate) fn migrate_blocks(state: &mut CellState, effects: &mut Effects) {
     for index in Vec::from_iter(state.accounts.list_indexes()) {
         let owner = AccountKey { cell: state.cell, index };
         if state.publishing.blocks.list_withheld_senders(index).next().is_none() {
@@ -128,18 +132,89 @@ pub(crate) fn migrate_blocks(state: &mut CellState, effects: &mut crate::Effects
     }
 }
 
-pub(super) fn exclude_withheld(state: &mut CellState, command: ExcludeWithheld) {
+/// Corrects what the rules before [`Rules::V0_7`] left: the withheld messages of rows that were evicted
+/// during a change of blocks, and rows whose content became withheld without a change for `since`.
+pub(super) fn repair_withheld_rows(state: &mut CellState, effects: &mut Effects) {
+    let rows = BTreeSet::from_iter(state.messaging.inboxes.withheld.blocks.iter().map(|it| it.0.0));
+    for (index, key) in rows {
+        let owner = AccountKey { cell: state.cell, index };
+        check_row(state, owner, key.to_conversation(owner));
+        state.messaging.inboxes.mark_row_changed(owner, key.to_conversation(owner), effects);
+    }
+    for index in Vec::from_iter(state.accounts.list_indexes()) {
+        let (owner, blocks) = (AccountKey { cell: state.cell, index }, &state.publishing.blocks);
+        if blocks.list_withheld_senders(index).next().is_none() {
+            continue;
+        }
+        let inboxes = &state.messaging.inboxes;
+        let groups = inboxes.list_conversations(owner).filter(|&group| {
+            let row = inboxes.get_row(owner, group).filter(|it| it.key.get_peer().is_none());
+            row.is_some_and(|it| {
+                may_show_sender(state, owner, it, |it| blocks.is_withheld(index, it))
+            })
+        });
+        for group in Vec::from_iter(groups) {
+            state.messaging.inboxes.mark_row_changed(owner, group, effects);
+        }
+    }
+}
+
+/// Returns whether the title or last message of a group's `row` may be from a sender that `is_selected`.
+pub(super) fn may_show_sender(
+    state: &CellState,
+    owner: AccountKey,
+    row: &Row,
+    is_selected: impl Fn(AccountKey) -> bool,
+) -> bool {
+    find_summary(state, owner, row).is_none_or(|it| {
+        let group = row.key.to_conversation(owner);
+        it.shown_records.iter().any(|(_, record)| is_selected(record.sender))
+            || it.title.is_some_and(|title| split_title(group, &title).1.is_some_and(&is_selected))
+    })
+}
+
+/// Returns whether the row of `group` changes once its unchecked records are checked.
+pub fn is_check_deferred(state: &CellState, owner: AccountKey, group: ConversationKey) -> bool {
+    let deferred_checks = &state.messaging.inboxes.withheld.deferred_recounts;
+    RowKey::new(owner, group).is_some_and(|key| deferred_checks.contains_key(&(owner.index, key)))
+}
+
+/// Lists the groups of `owner` whose count a read has shown with unchecked records, and those records.
+pub fn list_deferred_checks(
+    state: &CellState,
+    owner: AccountKey,
+) -> impl Iterator<Item = (ConversationKey, Range<u64>)> {
+    let inboxes = &state.messaging.inboxes;
+    let rows = inboxes.withheld.deferred_recounts.range((owner.index, RowKey::FIRST)..);
+    rows.take_while(move |(row, _)| row.0 == owner.index).filter_map(move |(row, _)| {
+        let group = row.1.to_conversation(owner);
+        // An evicted row changes when it returns.
+        inboxes.get_row(owner, group)?;
+        Some((group, inboxes.withheld.recounts.get(row)?.clone()))
+    })
+}
+
+pub(super) fn exclude_withheld(
+    state: &mut CellState,
+    command: ExcludeWithheld,
+    effects: &mut Effects,
+) {
     let ExcludeWithheld { index, conversation, senders_hash, sequences, withheld_sequences } =
         command;
     let senders = Vec::from_iter(state.publishing.blocks.list_withheld_senders(index));
     let inboxes = &mut state.messaging.inboxes;
-    let row = inboxes.get_row(AccountKey { cell: state.cell, index }, conversation);
+    let owner = AccountKey { cell: state.cell, index };
+    let row = inboxes.get_row(owner, conversation);
     let Some(&row) = row.filter(|_| hash_senders(&senders) == senders_hash) else { return };
     let (row_id, withheld) = ((index, row.key), &mut inboxes.withheld);
     for sequence in withheld_sequences.into_iter().filter(|&it| it > row.read_sequence) {
         withheld.set_bits(row_id, sequence..sequence + 1);
     }
     if withheld.recounts.get(&row_id).is_some_and(|it| sequences.start <= it.start) {
+        let was_deferred = withheld.deferred_recounts.contains_key(&row_id);
         withheld.limit_recount(row_id, sequences.end);
+        if was_deferred && !withheld.recounts.contains_key(&row_id) {
+            inboxes.mark_row_changed(owner, conversation, effects);
+        }
     }
 }

@@ -12,6 +12,7 @@ use super::feed::FormerEntries;
 use super::{AuthorHead, Topic, is_local_account, publish_topic};
 use crate::accounts::{WriteFingerprint, create_not_found_error};
 use crate::engagement::{Activity, Subject, record_activity};
+use crate::messaging::RequestSnapshot;
 use crate::{CellState, Effects, Rules};
 
 /// Follows or unfollows another account.
@@ -62,6 +63,7 @@ pub(super) fn set_following(
     if state.accounts.is_repeated_write(follower_index, fingerprint)? {
         return Ok(());
     }
+    let requests = RequestSnapshot::from_state(state, follower_index, Some(author));
     match head {
         Some(head) => {
             // A feed remembers an ended follow for a while, so toggling one notifies once.
@@ -76,6 +78,7 @@ pub(super) fn set_following(
         }
         None => remove_follow(state, follower_index, author),
     }
+    requests.mark_changed_rows(state, effects);
     state.accounts.record_write(follower_index, fingerprint, now, state.clock);
     Ok(())
 }

@@ -38,7 +38,7 @@ pub(super) fn build_reaction(
 }
 
 /// Returns the current text of `message`, followed by its reactions.
-fn describe_message(message: &Message) -> String {
+pub(super) fn describe_message(message: &Message) -> String {
     let MessageContent::Text(text) = &message.content else {
         return format!("{:?}", message.content);
     };

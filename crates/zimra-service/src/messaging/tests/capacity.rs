@@ -7,7 +7,9 @@ use zimra_protocol::limits::{MAX_EVENT_STREAMS, MAX_LISTED_CONVERSATIONS};
 use super::*;
 
 /// Returns a user, a stranger, and the stranger's group with the user, whose first record is a new title.
-fn create_renamed_group(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
+pub(super) fn create_renamed_group(
+    cluster: &TestCluster,
+) -> (TestUser<'_>, TestUser<'_>, ConversationId) {
     let [user, stranger] = ["amara", "chidi"].map(|it| TestUser::sign_up(cluster, it, LAGOS));
     let conversation_id = stranger.create_conversation(&[user], Some("Old")).unwrap();
     stranger
@@ -16,7 +18,7 @@ fn create_renamed_group(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>, C
     (user, stranger, conversation_id)
 }
 
-fn fill_lists(user: TestUser, stranger: TestUser) {
+pub(super) fn fill_lists(user: TestUser, stranger: TestUser) {
     for _ in 0..MAX_LISTED_CONVERSATIONS {
         stranger.create_conversation(&[user], Some("Spam")).unwrap();
     }

@@ -103,3 +103,16 @@ fn invitation_ends_by_revocation_age_and_with_its_inviter() {
         assert_eq!(accept_invite(guest, token), Some(expected), "case {index}");
     }
 }
+
+#[test]
+fn list_is_not_behind_the_title_of_an_invitation() {
+    let cluster = create_cluster();
+    let (admin, member, conversation_id) = create_far_group(&cluster);
+    let token = create_invite(admin, conversation_id).unwrap();
+    let change = ConversationRequest::SetTitle { conversation_id, title: "New".into() };
+    admin.drop_notices(DELIVERY_TIME / 10, || admin.execute(change).unwrap());
+    let description = Response::Invite(Invite { title: "New".into(), member_count: 2 });
+    assert_eq!(member.execute(ConversationRequest::GetInvite { token }), Ok(description));
+    let kind = member.list_conversations(SyncPosition::Newest, 1).items.remove(0).kind;
+    assert_eq!(kind, zimra_protocol::api::ConversationKind::Group { title: "New".into() });
+}

@@ -5,7 +5,7 @@ use zimra_protocol::api::SendOptions;
 
 use super::*;
 
-fn build_queued_send(
+pub(super) fn build_queued_send(
     user: TestUser,
     conversation_id: ConversationId,
     read_sequence: u64,
@@ -15,7 +15,7 @@ fn build_queued_send(
     user.build_request(ConversationRequest::SendMessage { conversation_id, text, options })
 }
 
-fn get_numbers(user: TestUser) -> (u64, u64, u64) {
+pub(super) fn get_numbers(user: TestUser) -> (u64, u64, u64) {
     let row = &user.list_conversations(SyncPosition::Newest, 1).items[0];
     (row.last_sequence, row.read_sequence, row.unread_count)
 }

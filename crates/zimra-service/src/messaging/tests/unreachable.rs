@@ -3,6 +3,7 @@
 use zimra_protocol::api::{ConversationKind, MessageContent};
 use zimra_protocol::hash::hash_integer;
 use zimra_protocol::{Cursor, SatelliteId};
+use zimra_social::messaging::EraseMessage;
 use zimra_social::streams::StreamKey;
 
 use super::*;
@@ -113,6 +114,33 @@ fn stream_delivers_no_text_that_was_deleted_while_it_waited_for_another_cell() {
         cluster.advance_time(3 * DELIVERY_TIME);
         assert_eq!(select_messages(&stream.take_events())[0].content, MessageContent::Deleted);
     }
+}
+
+#[test]
+fn stream_delivers_no_text_whose_tombstone_a_read_has_revealed_before_its_notice() {
+    let cluster = create_cluster();
+    let fixture = Fixture::new(&cluster, 2);
+    let (reader, (sender, conversation_id), sequence) = (fixture.reader, fixture.groups[0], 1);
+    fixture.send_messages([0, 0, 1]);
+    reader.execute(ConversationRequest::MarkRead { conversation_id, sequence }).unwrap();
+    cluster.advance_time(Duration::from_secs(1800));
+    fixture.set_reachable(1, false);
+    let stream = reader.subscribe(Some(fixture.cursor));
+    cluster.advance_time(DELIVERY_TIME / 4);
+    cluster.set_background_delay(10 * DELIVERY_TIME);
+    let conversation =
+        cluster.get_access_service().shared.cipher.decrypt_conversation(conversation_id).unwrap();
+    let erasure = EraseMessage { conversation, sequence, now: cluster.get_time().wall };
+    let deliver_notice = cluster.delay_messages(|| {
+        let holder = cluster.get_holder(sender.key.cell);
+        cluster.block_on(holder.propose_command(sender.key.cell, erasure)).unwrap();
+        cluster.advance_time(DELIVERY_TIME / 4);
+    });
+    assert_eq!(reader.list_history(conversation_id)[0].content, MessageContent::Deleted);
+    assert_eq!(stream.take_events(), []);
+    cluster.advance_time(3 * DELIVERY_TIME);
+    deliver_notice();
+    assert_eq!(select_messages(&stream.take_events())[0].content, MessageContent::Deleted);
 }
 
 #[test]
