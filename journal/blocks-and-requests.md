@@ -12,7 +12,7 @@ profile and posts, and reached the blocker through its display name, a shared gr
 
 The cell already marks the rows that their owner has never used, for eviction. A request is such a row whose initiator the owner does not follow, so one block hides all of
 a stranger's requests without a write for each. A hidden row stores its last sequence number, so its next record shows it again with no work on the path of a send. The costs: a group's
-initiator is its creator, not the member who added the owner, and a follow changes a state without `since` reporting it.
+initiator is its creator, not the member who added the owner ([since fixed](bugs/request-followed-the-creator.md)), and a follow changes a state without `since` reporting it.
 
 ## A shared group
 

@@ -95,6 +95,10 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A list had an older title than an invitation](invitation-title-went-backward.md)
 - [A pass by `since` never ended during an outage](since-never-ended.md)
 - [`since` missed a changed state or title](since-missed-a-changed-request.md)
+- [Deleting an account revealed its withheld messages](deletion-lifted-a-block.md)
+- [One adder decided all unconfirmed additions of an account](one-adder-decided-all-additions.md)
+- [A group's creator decided whether an addition was a request](request-followed-the-creator.md)
+- [A stranger opened a conversation during a suspension](suspension-bypassed-the-contact-policy.md)
 - [One account's notices held back other groups](backlog-refused-other-accounts.md)
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)

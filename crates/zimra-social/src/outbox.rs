@@ -76,6 +76,7 @@ pub enum Notice {
     NumberedNames(Box<messaging::NumberedNamesNotice>),
     Suspension(messaging::SuspensionNotice),
     Position(messaging::PositionNotice),
+    Adder(messaging::AdderNotice),
 }
 
 impl Notice {
@@ -90,7 +91,7 @@ impl Notice {
             Self::NumberedNames(it) => it.notice.recipients.len(),
             Self::Series(notices) => notices.iter().map(|it| it.notice.count_recipients()).sum(),
             Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) | Self::Suspension(_) => 0,
-            Self::Position(_) => 1,
+            Self::Position(_) | Self::Adder(_) => 1,
         }
     }
 }
@@ -461,6 +462,7 @@ pub(crate) fn apply_command(
                     }
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Position(it) => messaging::apply_position_notice(state, it, effects),
+                    Notice::Adder(it) => messaging::apply_adder_notice(state, it, effects),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::Recovery(notice) => recovery_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),

@@ -144,6 +144,19 @@ impl RowSnapshot {
         })
     }
 
+    /// Returns the snapshot from before the record `sequence`, for a row that may notify only now.
+    pub(crate) fn before_record(
+        state: &CellState,
+        owner: AccountKey,
+        conversation: ConversationKey,
+        sequence: u64,
+    ) -> Option<Self> {
+        let position = state.messaging.inboxes.get_row(owner, conversation)?.activity_position;
+        let current = Self::from_state(state, owner, conversation)?;
+        let last_sequence = current.last_sequence.min(sequence - 1);
+        Some(Self { position: position.saturating_sub(1), last_sequence, ..current })
+    }
+
     /// Adds an [`Effect`] if the row has gained an unread message since the snapshot.
     pub(crate) fn report_unread_message(self, state: &CellState, effects: &mut Effects) {
         let Self { owner, conversation, position, last_sequence } = self;

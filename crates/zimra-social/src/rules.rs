@@ -94,4 +94,5 @@ fn migrate_to_v0_7(state: &mut CellState, effects: &mut Effects) {
         state.edit_windows.admit_undated_messages();
     }
     crate::messaging::migrate_inboxes(state, effects);
+    crate::messaging::migrate_unconfirmed_members(state);
 }

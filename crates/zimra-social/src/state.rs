@@ -92,7 +92,16 @@ checkpoint_fields!(CellState {
     messaging.conversations.former_members,
     messaging.conversations.deletion_counts,
     messaging.inboxes.inboxes,
-    publishing,
+    publishing.authors,
+    publishing.feeds,
+    publishing.blocks.outgoing,
+    publishing.blocks.ended,
+    publishing.blocks.incoming,
+    publishing.blocks.version,
+    publishing.pending_expansions,
+    publishing.expansion_version,
+    publishing.pending_reply_links,
+    publishing.follow_version,
     streams.tails,
     streams.erasures,
     streams.partitions,
@@ -160,6 +169,9 @@ checkpoint_fields!(CellState {
     streams.has_all_read_sequences,
     messaging.inboxes.withheld.deferred_recounts,
     messaging.inboxes.formerly_full_inboxes,
+    publishing.blocks.replaced,
+    messaging.conversations.unconfirmed_spans,
+    messaging.adders,
 });
 
 impl CellState {

@@ -3,11 +3,14 @@
 //! An unreachable cell must not stop other cells' groups. So its accounts are added without effect, and the
 //! holder of the group's cell asks again until it has an answer.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::ContactPolicy;
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
-use zimra_social::messaging::{Admission, ConfirmMember, NewConversation, RefuseConversation};
+use zimra_social::Rules;
+use zimra_social::messaging::{
+    Admission, ConfirmAdditions, ConfirmMember, NewConversation, RefuseConversation,
+};
 
 use super::promotions::pace_change;
 use crate::Service;
@@ -25,14 +28,18 @@ pub(super) fn get_admissions(
 ) -> Result<Vec<Admission>, Error> {
     let state = service.host.read_cell(cell)?;
     let decide_admission = |&index: &u32| {
-        if state.accounts.get_visible(index).is_none() {
-            Admission::Hidden
-        } else if state.messaging.row_settings.get_policy(index) == ContactPolicy::Following
-            && !state.publishing.is_following(AccountKey { cell, index }, *actor)
+        let is_restricted = state.messaging.row_settings.get_policy(index)
+            == ContactPolicy::Following
+            && !state.publishing.is_following(AccountKey { cell, index }, *actor);
+        if state.accounts.get_visible(index).is_some() {
+            if is_restricted { Admission::Restricted } else { Admission::Admitted }
+        } else if is_restricted
+            && state.clock.get_rules() >= Rules::V0_7
+            && state.accounts.get(index).is_some_and(|it| !it.is_deleted())
         {
-            Admission::Restricted
+            Admission::HiddenAndRestricted
         } else {
-            Admission::Admitted
+            Admission::Hidden
         }
     };
     Ok(indexes.iter().map(decide_admission).collect())
@@ -59,10 +66,14 @@ pub(super) async fn admit_conversation(
 ) -> Result<Vec<AccountKey>, Error> {
     let admissions = read_admissions(service, caller, members).await?;
     let is_group = matches!(target, NewConversation::Group(_));
-    let code = if admissions.contains(&Some(Admission::Restricted)) {
+    // A direct conversation outlasts the suspension of its peer, so the peer's policy decides.
+    let code = if admissions.contains(&Some(Admission::Restricted))
+        || !is_group && admissions.contains(&Some(Admission::HiddenAndRestricted))
+    {
         Some(ErrorCode::Blocked)
     } else {
-        (is_group && admissions.contains(&Some(Admission::Hidden))).then_some(ErrorCode::NotFound)
+        (is_group && admissions.iter().flatten().any(|it| it.is_hidden()))
+            .then_some(ErrorCode::NotFound)
     };
     if let Some(code) = code {
         service.propose_write(id, RefuseConversation { index: caller.index, target, code }).await?;
@@ -81,15 +92,33 @@ pub(crate) async fn confirm_members(service: &Service, cell: CellId) -> Result<(
 
 async fn confirm_member(
     service: &Service,
-    (conversation, account, adder): (ConversationKey, AccountKey, AccountKey),
+    (conversation, account, _): (ConversationKey, AccountKey, AccountKey),
 ) -> Result<(), Error> {
-    let admission = read_admissions(service, adder, &[account]).await?.pop().flatten();
-    let admission = admission.ok_or(ErrorCode::Unavailable)?;
-    if admission != Admission::Admitted {
+    let cell = conversation.get_home_cell();
+    let adders = service
+        .host
+        .read_cell(cell)?
+        .messaging
+        .conversations
+        .list_unconfirmed_adders(conversation, account);
+    if adders.is_empty() {
+        return Ok(());
+    }
+    let read_admission = async |adder| {
+        let admission = read_admissions(service, adder, &[account]).await?.pop().flatten();
+        Ok::<_, Error>((adder, admission.ok_or(ErrorCode::Unavailable)?))
+    };
+    let admissions: Vec<_> =
+        stream::iter(adders).map(read_admission).buffered(STEP_ITEM_COUNT).try_collect().await?;
+    if admissions.iter().any(|(_, admission)| *admission != Admission::Admitted) {
         // It must not wait for the backlog, which it releases. The additions bound these changes.
         pace_change(service, conversation).await?;
     }
     let now = service.host.get_time().wall;
-    let command = ConfirmMember { conversation, account, adder, admission, now };
-    service.propose_command(conversation.get_home_cell(), command).await
+    // Only the rules of 0.7.0 keep several adders, and earlier releases know only this command.
+    if let [(adder, admission)] = admissions[..] {
+        let command = ConfirmMember { conversation, account, adder, admission, now };
+        return service.propose_command(cell, command).await;
+    }
+    service.propose_command(cell, ConfirmAdditions { conversation, account, admissions, now }).await
 }

@@ -57,7 +57,9 @@ impl<'a> ChangeRequest<'a> {
                 .is_blocked_between(caller.index, account);
             match read_admissions(service, caller, &[account]).await?.pop().flatten() {
                 Some(Admission::Restricted) => is_blocked = true,
-                Some(Admission::Hidden) => change = GroupChange::AddHiddenMember(account, role),
+                Some(Admission::Hidden | Admission::HiddenAndRestricted) => {
+                    change = GroupChange::AddHiddenMember(account, role)
+                }
                 Some(Admission::Admitted) => {}
                 None => change = GroupChange::AddUnconfirmedMember(account, role),
             }

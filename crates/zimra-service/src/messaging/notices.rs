@@ -4,8 +4,8 @@ use smallvec::smallvec;
 use zimra_protocol::{CellId, ConversationKey, Error};
 use zimra_social::CellState;
 use zimra_social::messaging::{
-    self, Preview, SeriesRetry, Topic, build_names_notices, build_notices, build_position_notice,
-    build_series_retry, build_suspension_notices,
+    self, Preview, SeriesRetry, Topic, build_adder_notice, build_names_notices, build_notices,
+    build_position_notice, build_series_retry, build_suspension_notices,
 };
 use zimra_social::outbox::{Notice, RestoreTopics, TopicChunk, Versions};
 use zimra_social::streams::Record;
@@ -28,8 +28,10 @@ pub(crate) fn build_envelopes(
 ) {
     let names = build_names_notices(state, topic, versions.last, destination).into_iter();
     let position = build_position_notice(state, topic, versions.last);
-    for (cell, notice) in
-        names.chain(build_suspension_notices(state, topic, destination)).chain(position)
+    for (cell, notice) in names
+        .chain(build_suspension_notices(state, topic, destination))
+        .chain(position)
+        .chain(build_adder_notice(state, topic))
     {
         envelopes.push(outbox::Envelope {
             notice,

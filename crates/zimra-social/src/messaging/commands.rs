@@ -7,10 +7,10 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    AppendAnnotation, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits, ExcludeWithheld,
-    IntentId, LatePreview, MergeOwnMessages, NamesUpdate, Preview, RefuseConversation,
-    RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing, StreamPass,
-    StreamPassV1, UpdateRow, View,
+    AppendAnnotation, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits,
+    ExcludeWithheld, IntentId, LatePreview, MergeOwnMessages, NamesUpdate, Preview,
+    RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing,
+    StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -313,5 +313,6 @@ define_requests! {
         ConfirmMember -> (),
         ExcludeWithheld -> (),
         MergeOwnMessages -> (),
+        ConfirmAdditions -> (),
     }
 }

@@ -11,7 +11,7 @@ use smallvec::smallvec;
 use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
-use super::admissions::UnconfirmedMember;
+use super::admissions::{UnconfirmedMember, UnconfirmedSpan};
 use super::view::{Span, Spans};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 
@@ -87,6 +87,8 @@ pub struct Conversations {
     /// Has no entry for a count of 0.
     pub(crate) deletion_counts: Table<ConversationKey, u64>,
     pub(crate) unconfirmed_members: Table<(ConversationKey, AccountKey), UnconfirmedMember>,
+    /// By the `previous_sequence` of each span of `unconfirmed_members`, from [`Rules::V0_7`] on.
+    pub(crate) unconfirmed_spans: Table<(ConversationKey, AccountKey, u64), UnconfirmedSpan>,
 }
 
 impl Conversations {

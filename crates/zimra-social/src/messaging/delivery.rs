@@ -55,6 +55,8 @@ pub enum Topic {
     Suspension(u32, Option<CellId>),
     /// A position of the account with this index, for the other member of a direct conversation.
     Position(u32, AccountKey, PositionKind),
+    /// Who has added this member to the group, for its cell.
+    Adder(ConversationKey, AccountKey),
 }
 
 impl Topic {
@@ -69,7 +71,11 @@ impl Topic {
             | Self::DeletionV2(key, _)
             | Self::Deletion(_, key)
             | Self::GroupChange(key, _) => Some(key),
-            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) | Self::Position(..) => None,
+            Self::Names(..)
+            | Self::NewPeer(..)
+            | Self::Suspension(..)
+            | Self::Position(..)
+            | Self::Adder(..) => None,
         }
     }
 
@@ -127,7 +133,11 @@ impl Topic {
                 .list_participants(conversation, destination)
                 .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
                 .for_each(visit),
-            Self::Names(..) | Self::NewPeer(..) | Self::Suspension(..) | Self::Position(..) => {}
+            Self::Names(..)
+            | Self::NewPeer(..)
+            | Self::Suspension(..)
+            | Self::Position(..)
+            | Self::Adder(..) => {}
         }
     }
 

@@ -6,6 +6,7 @@ use zimra_protocol::hash::hash_integer;
 use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
+use super::adders::record_adder;
 use super::admissions::require_confirmation;
 use super::commands::{ChangeGroup, CreateGroup, GroupChange};
 use super::content::{Content, encode_content};
@@ -122,6 +123,15 @@ pub(super) fn change_group(
     }
     for content in contents {
         append_change(state, conversation, actor, content, now, effects);
+    }
+    // The addition of an account that the group already lists has no record, but may be the admitted one.
+    if let GroupChange::AddMember(account, _) | GroupChange::AddUnconfirmedMember(account, _) =
+        command.change
+        && !command.is_blocked
+        && !is_blocked_between(state, actor, account)
+    {
+        let rules = state.clock.get_rules();
+        state.messaging.conversations.add_unconfirmed_adder((conversation, account), actor, rules);
     }
     // A call of a suspended admin can arrive after the suspension.
     queue_promotion(state, conversation, effects);
@@ -270,12 +280,21 @@ pub(super) fn append_change(
     let body = encode_content(&content);
     let record = Record { sender: actor, idempotency_key: None, created_at: now, body };
     let sequence = state.streams.push_record(conversation.into(), &record);
-    let has_current_rules = state.clock.is_running();
+    let (has_current_rules, rules) = (state.clock.is_running(), state.clock.get_rules());
     let conversations = &mut state.messaging.conversations;
     match content {
-        _ if conversations.apply_unconfirmed_change((conversation, sequence), actor, &content) => {}
-        Content::MemberAdded { account, role } | Content::RoleChanged { account, role } => {
-            conversations.set_role(conversation, account, role, sequence, state.clock.get_rules());
+        _ if conversations.apply_unconfirmed_change(
+            (conversation, sequence),
+            actor,
+            &content,
+            rules,
+        ) => {}
+        Content::MemberAdded { account, role } => {
+            conversations.set_role(conversation, account, role, sequence, rules);
+            record_adder(state, (conversation, account), sequence, actor, effects);
+        }
+        Content::RoleChanged { account, role } => {
+            conversations.set_role(conversation, account, role, sequence, rules);
         }
         Content::MemberRemoved { account } => {
             conversations.remove_member(conversation, account, sequence, None);

@@ -8,6 +8,7 @@
 //! Until a cell's clock runs, its log is that of a version up to 0.3.0, and replay must add no state
 //! that those lacked. `has_current_rules` marks each such branch.
 
+mod adders;
 mod admissions;
 mod annotations;
 mod applied_numbers;
@@ -47,7 +48,12 @@ mod withheld;
 
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 
-pub use admissions::{Admission, ConfirmMember, CreateUnconfirmedGroup, is_notice_held};
+pub(crate) use adders::apply_adder_notice;
+pub use adders::{AdderNotice, build_adder_notice};
+pub(crate) use admissions::migrate_unconfirmed_members;
+pub use admissions::{
+    Admission, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup, is_notice_held,
+};
 pub(crate) use annotations::list_tail_edits;
 pub use annotations::{
     AppendAnnotation, EraseWithEdits, FoundEdits, Reach, find_last_edit_sequence, get_reach,
@@ -164,6 +170,7 @@ pub struct Messaging {
     pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
     /// Which rows are hidden or muted, and who may start a conversation.
     pub row_settings: RowSettings,
+    pub(crate) adders: adders::Adders,
     pub(crate) invites: Table<ConversationKey, invites::StoredInvite>,
 }
 
@@ -266,6 +273,10 @@ pub(crate) fn apply_command(
         Command::ConfirmMember(command) => {
             admissions::confirm_member(state, command, effects);
             Ok(Outcome::ConfirmMember(()))
+        }
+        Command::ConfirmAdditions(command) => {
+            admissions::confirm_additions(state, command, effects);
+            Ok(Outcome::ConfirmAdditions(()))
         }
         Command::ChangeGroup(command) => {
             groups::change_group(state, &command, effects).map(Outcome::ChangeGroup)

@@ -67,7 +67,8 @@ fn list_topics(
         member_cells.map(move |cell| (Topic::Reconciliation(conversation, cell), last_sequence));
     let former_members = conversations.list_former_members(conversation, None);
     let departures = former_members.filter(|(account, _)| cells.contains(&account.cell));
-    records.chain(departures.filter_map(move |(account, spans)| {
+    let adders = state.messaging.adders.list_topics(conversation, |cell| cells.contains(&cell));
+    adders.chain(records).chain(departures.filter_map(move |(account, spans)| {
         Some((Topic::Departure(conversation, account), spans.last()?.last_sequence?))
     }))
 }

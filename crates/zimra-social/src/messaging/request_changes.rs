@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use zimra_protocol::api::ConversationState;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
+use super::adders::list_unused_rows;
 use super::build_status_finder;
 use super::row::RowKey;
 use crate::{CellState, Effects, Rules};
@@ -20,18 +21,16 @@ impl RequestSnapshot {
     /// Collects the requests of the account `index`: those from `initiator`, or else all.
     pub(crate) fn from_state(state: &CellState, index: u32, initiator: Option<AccountKey>) -> Self {
         let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &state.messaging.inboxes);
-        let ranges = match initiator {
+        let keys = match initiator {
             _ if state.clock.get_rules() < Rules::V0_7 => Vec::new(),
-            Some(account) => vec![
-                [RowKey::Direct { peer: account }; 2].map(|key| (index, key)),
-                [0, u32::MAX].map(|number| (index, RowKey::Group { creator: account, number })),
-            ],
-            None => vec![[(index, RowKey::FIRST), (index + 1, RowKey::FIRST)]],
+            Some(account) => list_unused_rows(state, index, account).collect(),
+            None => {
+                let rows =
+                    inboxes.unused_rows.range((index, RowKey::FIRST)..(index + 1, RowKey::FIRST));
+                rows.map(|(row_id, ())| row_id.1).collect()
+            }
         };
-        let rows =
-            ranges.into_iter().flat_map(|[first, last]| inboxes.unused_rows.range(first..=last));
-        let conversations =
-            rows.filter(|it| it.0.0 == index).map(|it| it.0.1.to_conversation(owner));
+        let conversations = keys.into_iter().map(|key| key.to_conversation(owner));
         // Only a mute depends on the time.
         let find_status = build_status_finder(state, index, Timestamp(0));
         let requests = conversations.filter(|&it| {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{ContactPolicy, ConversationState, RowStatus};
 use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
+use super::adders::list_unused_rows;
 use super::request_changes::RequestSnapshot;
 use super::row::{Row, RowKey};
 use super::unread::RowId;
@@ -63,14 +64,6 @@ impl RowSettings {
     }
 }
 
-/// Returns the account that has started the conversation of a request.
-fn get_initiator(key: RowKey) -> AccountKey {
-    match key {
-        RowKey::Direct { peer } => peer,
-        RowKey::Group { creator, .. } => creator,
-    }
-}
-
 /// Returns `false` only if no row of the account `index` is hidden.
 pub fn may_have_hidden_rows(state: &CellState, index: u32) -> bool {
     let mut rows = state.messaging.row_settings.rows.range((index, RowKey::FIRST)..);
@@ -91,16 +84,17 @@ pub fn build_status_finder(
         )
     });
     move |row| {
-        let (row_id, initiator) = ((index, row.key), get_initiator(row.key));
+        let row_id = (index, row.key);
+        let get_initiator = || state.messaging.adders.get_initiator(row_id);
         let choices = settings.rows.get(&row_id).copied().unwrap_or_default();
         let row_state = if choices.hidden_sequence >= Some(row.progress.last_sequence) {
             ConversationState::Hidden
         } else if !state.messaging.inboxes.unused_rows.contains_key(&row_id) {
             ConversationState::Active
-        } else if state.publishing.is_blocking(index, initiator) {
+        } else if state.publishing.is_blocking(index, get_initiator()) {
             ConversationState::Hidden
         } else if settings.get_policy(index) == ContactPolicy::Everyone
-            || followed.contains(&initiator)
+            || followed.contains(&get_initiator())
         {
             ConversationState::Active
         } else {
@@ -191,17 +185,12 @@ pub(crate) fn handle_block_changed(
         let row = state.messaging.inboxes.get_row(owner, group);
         keys.extend(row.filter(|row| may_change_count || may_show_other(row)).map(|row| row.key));
     }
-    let inboxes = &state.messaging.inboxes;
-    let [first, last] =
-        [0, u32::MAX].map(|number| (index, RowKey::Group { creator: other, number }));
-    let requests = inboxes.unused_rows.range(first..=last).map(|(&(_, key), ())| key);
-    keys.extend(requests.chain([RowKey::Direct { peer: other }]));
+    let requests = BTreeSet::from_iter(list_unused_rows(state, index, other));
+    keys.extend(requests.iter().copied().chain([RowKey::Direct { peer: other }]));
     let inboxes = &mut state.messaging.inboxes;
     for key in keys {
         // Only the blocker's requests change their state.
-        let has_new_state = is_own_block
-            && get_initiator(key) == other
-            && inboxes.unused_rows.contains_key(&(index, key));
+        let has_new_state = is_own_block && requests.contains(&key);
         let kind = if has_new_state { ChangeKind::Settings } else { ChangeKind::RowChanged };
         inboxes.log_row_change(owner, key.to_conversation(owner), (kind, 0), effects);
     }

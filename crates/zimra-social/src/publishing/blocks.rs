@@ -9,8 +9,7 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, Timestamp};
 use super::follows::remove_follow;
 use super::{Topic, is_local_account, publish_topic};
 use crate::accounts::WriteFingerprint;
-use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Effects, Table, messaging};
+use crate::{CellState, Effects, Rules, Table, messaging};
 
 /// The version of the block that closes a direct conversation with a deleted account.
 const PERMANENT_VERSION: u64 = u64::MAX;
@@ -18,6 +17,8 @@ const PERMANENT_VERSION: u64 = u64::MAX;
 const UNCONFIRMED_VERSION: u64 = u64::MAX - 1;
 const PERMANENT_BLOCK: IncomingBlock =
     IncomingBlock { version: PERMANENT_VERSION, is_blocked: true };
+/// The `ended_block_version` of a deleted account whose own block has never ended.
+const UNENDED_VERSION: u64 = u64::MAX;
 
 /// Blocks or unblocks another account. A block ends the follows in both directions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,16 +46,16 @@ pub struct BlockNotice {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct IncomingBlock {
+pub(crate) struct IncomingBlock {
     /// The `version` of the blocker's cell.
     version: u64,
     is_blocked: bool,
 }
 
 impl IncomingBlock {
-    /// The titles of a deleted account stay.
-    fn is_withholding(&self) -> bool {
-        self.is_blocked && self.version < UNCONFIRMED_VERSION
+    /// Returns whether a deletion has set this block, which withholds nothing by itself.
+    fn is_permanent(&self) -> bool {
+        self.version >= UNCONFIRMED_VERSION
     }
 }
 
@@ -62,16 +63,16 @@ impl IncomingBlock {
 #[derive(Default)]
 pub struct Blocks {
     /// The `version` at which the local account blocked the other.
-    outgoing: Table<(u32, AccountKey), u64>,
+    pub(crate) outgoing: Table<(u32, AccountKey), u64>,
     /// The same for the last block that has ended.
-    ended: Table<(u32, AccountKey), u64>,
+    pub(crate) ended: Table<(u32, AccountKey), u64>,
     /// An unblock stays, so that its version rejects a late copy of the block.
-    incoming: Table<(u32, AccountKey), IncomingBlock>,
+    pub(crate) incoming: Table<(u32, AccountKey), IncomingBlock>,
+    /// The deleted accounts' own blocks, behind the permanent ones of `incoming`. They still withhold text.
+    pub(crate) replaced: Table<(u32, AccountKey), IncomingBlock>,
     /// Rises with every block and unblock by a local account.
-    pub(super) version: u64,
+    pub(crate) version: u64,
 }
-
-checkpoint_fields!(Blocks { outgoing, ended, incoming, version });
 
 impl Blocks {
     /// Lists the accounts that the account `index` blocks, each with a number that is higher for
@@ -98,18 +99,49 @@ impl Blocks {
     /// Returns whether a group withholds the text of `sender` from the local account `index`.
     pub fn is_withheld(&self, index: u32, sender: AccountKey) -> bool {
         self.is_blocking(index, sender)
-            || self.incoming.get(&(index, sender)).is_some_and(IncomingBlock::is_withholding)
+            || self
+                .incoming
+                .get(&(index, sender))
+                .is_some_and(|it| self.is_withholding(&(index, sender), it))
+    }
+
+    fn is_withholding(&self, key: &(u32, AccountKey), block: &IncomingBlock) -> bool {
+        let own_block = if block.is_permanent() { self.replaced.get(key) } else { Some(block) };
+        own_block.is_some_and(|it| it.is_blocked)
     }
 
     /// Lists the accounts for which [`Self::is_withheld`] holds. One can appear twice.
     pub fn list_withheld_senders(&self, index: u32) -> impl Iterator<Item = AccountKey> {
-        let blockers = self.incoming.range(select_keys(index)).filter(|it| it.1.is_withholding());
+        let blockers =
+            self.incoming.range(select_keys(index)).filter(|it| self.is_withholding(it.0, it.1));
         self.list_blocked(index).map(|it| it.1).chain(blockers.map(|(&(_, blocker), _)| blocker))
     }
 
     /// No notice has a higher version, so none lifts this block.
-    pub(super) fn insert_permanent_block(&mut self, index: u32, other: AccountKey) {
-        self.incoming.insert((index, other), PERMANENT_BLOCK);
+    pub(super) fn insert_permanent_block(&mut self, index: u32, other: AccountKey, rules: Rules) {
+        let previous = self.incoming.insert((index, other), PERMANENT_BLOCK);
+        if let Some(block) = previous.filter(|it| rules >= Rules::V0_7 && !it.is_permanent()) {
+            self.replaced.insert((index, other), block);
+        }
+    }
+
+    /// Keeps what `notice` says of the blocker's own block, if a permanent one replaces that.
+    fn merge_replaced_block(&mut self, key: (u32, AccountKey), notice: &BlockNotice) {
+        let stored = self.incoming.get(&key).copied().unwrap_or_default();
+        let own_block = match (notice.block.is_permanent(), notice.ended_block_version) {
+            (true, UNENDED_VERSION) => IncomingBlock { version: u64::MAX, is_blocked: true },
+            (true, version) => IncomingBlock { version: version + 1, is_blocked: false },
+            (false, _) if stored.version == PERMANENT_VERSION => notice.block,
+            (false, _) => {
+                self.replaced.remove(&key);
+                return;
+            }
+        };
+        let initial = if stored.is_permanent() { IncomingBlock::default() } else { stored };
+        let replaced = self.replaced.get_or_insert_with(key, || initial);
+        if own_block.version > replaced.version {
+            *replaced = own_block;
+        }
     }
 
     /// Lets the next notice from the cell of `other` lift a permanent block.
@@ -138,11 +170,15 @@ impl Blocks {
         blocker: AccountKey,
         target: AccountKey,
         is_blocker_deleted: bool,
+        rules: Rules,
     ) -> BlockNotice {
         let is_blocked = self.is_blocking(blocker.index, target);
         let block = IncomingBlock { version: self.version, is_blocked };
         let block = if is_blocker_deleted { PERMANENT_BLOCK } else { block };
-        let ended_block_version = self.ended.get(&(blocker.index, target)).copied().unwrap_or(0);
+        let ended_block_version = match is_blocker_deleted && is_blocked && rules >= Rules::V0_7 {
+            true => UNENDED_VERSION,
+            false => self.ended.get(&(blocker.index, target)).copied().unwrap_or(0),
+        };
         BlockNotice { blocker, target, block, ended_block_version }
     }
 }
@@ -189,7 +225,13 @@ pub(super) fn record_block(state: &mut CellState, notice: BlockNotice, effects: 
     if !is_local_account(state, target) {
         return;
     }
-    let stored = state.publishing.blocks.incoming.get_or_default((target.index, blocker));
+    let (blocks, has_v0_7) = (&mut state.publishing.blocks, state.clock.get_rules() >= Rules::V0_7);
+    let was_withheld = blocks.is_withheld(target.index, blocker);
+    if has_v0_7 {
+        blocks.merge_replaced_block((target.index, blocker), &notice);
+    }
+    let stored = blocks.incoming.get_or_default((target.index, blocker));
+    let was_blocked = stored.is_blocked;
     if stored.version == UNCONFIRMED_VERSION && block.version == PERMANENT_VERSION {
         *stored = block;
     } else if block.version > stored.version || stored.version == UNCONFIRMED_VERSION {
@@ -200,5 +242,12 @@ pub(super) fn record_block(state: &mut CellState, notice: BlockNotice, effects: 
         if block.is_blocked || has_missed_block {
             remove_follow(state, target.index, blocker);
         }
+    }
+    let blocks = &state.publishing.blocks;
+    if has_v0_7
+        && was_blocked == blocks.is_blocked_by(target.index, blocker)
+        && was_withheld != blocks.is_withheld(target.index, blocker)
+    {
+        messaging::handle_block_changed(state, target.index, blocker, false, effects);
     }
 }

@@ -45,8 +45,8 @@ pub(crate) fn erase_follows(state: &mut CellState, follower: AccountKey) -> bool
 
 pub(super) fn close_direct(state: &mut CellState, CloseDirect { account, peer }: CloseDirect) {
     let (local, other) = if peer.cell == state.cell { (peer, account) } else { (account, peer) };
-    state.publishing.blocks.insert_permanent_block(local.index, other);
+    state.publishing.blocks.insert_permanent_block(local.index, other, state.clock.get_rules());
     if other.cell == state.cell {
-        state.publishing.blocks.insert_permanent_block(other.index, local);
+        state.publishing.blocks.insert_permanent_block(other.index, local, state.clock.get_rules());
     }
 }

@@ -50,7 +50,6 @@ pub use recounts::{PostRecount, RecountPosts};
 pub(crate) use recounts::{recount_posts, start_post_recount};
 pub use reply_removal::{EraseReplyLink, RemoveReplyLink, list_removed_replies};
 
-use crate::checkpoint::checkpoint_fields;
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::streams::AppendOutcome;
 use crate::{CellState, DenseTable, Table, define_requests};
@@ -69,22 +68,12 @@ pub struct Publishing {
     /// Heads with too many followers for one command, which the holder delivers in steps.
     pub pending_expansions: Table<AccountKey, PendingExpansion>,
     /// The highest [`PendingExpansion::version`].
-    expansion_version: u64,
+    pub(crate) expansion_version: u64,
     /// Reply links that may be duplicates of archived ones, which the holder checks and appends.
     pub pending_reply_links: Table<ReplyLink, ()>,
     /// Rises with every follow and unfollow in the cell.
-    follow_version: u64,
+    pub(crate) follow_version: u64,
 }
-
-checkpoint_fields!(Publishing {
-    authors,
-    feeds,
-    blocks,
-    pending_expansions,
-    expansion_version,
-    pending_reply_links,
-    follow_version,
-});
 
 /// The counts that a profile shows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

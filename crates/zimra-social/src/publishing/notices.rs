@@ -93,7 +93,12 @@ pub fn build_notice(state: &CellState, topic: Topic, first_version: u64) -> (Not
         }
         Topic::Block { blocker_index, target } => {
             let is_deleted = state.accounts.get(blocker_index).is_some_and(|it| it.is_deleted());
-            let notice = publishing.blocks.build_notice(to_key(blocker_index), target, is_deleted);
+            let notice = publishing.blocks.build_notice(
+                to_key(blocker_index),
+                target,
+                is_deleted,
+                state.clock.get_rules(),
+            );
             (Notice::Block(notice), vec![target.cell])
         }
         Topic::Activity { destination } => (

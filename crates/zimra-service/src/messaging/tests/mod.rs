@@ -1,5 +1,6 @@
 //! Conversations and event streams, through whole requests. This file has the shared helpers.
 
+mod admissions;
 mod annotations;
 mod backlog_limits;
 mod busy_streams;

@@ -1,0 +1,165 @@
+//! Whose addition or conversation reaches an account, and what a deleted blocker still withholds.
+
+use zimra_protocol::api::ConversationState::{self, Active, Hidden, Request as Requested};
+use zimra_protocol::api::{AccountRequest, ContactPolicy, ConversationKind, MessageContent, Role};
+
+use super::repeats::set_suspended;
+use super::*;
+use crate::testing::user::PASSWORD;
+
+fn follow_account(user: TestUser, other: TestUser) {
+    user.execute(PostRequest::SetFollowing { account_id: other.id, is_following: true }).unwrap();
+}
+
+fn refuse_strangers(user: TestUser) {
+    let conversations_from = Some(ContactPolicy::Following);
+    user.execute(AccountRequest::UpdateSettings { share_read_position: None, conversations_from })
+        .unwrap();
+}
+
+fn add_member(
+    admin: TestUser,
+    conversation_id: ConversationId,
+    member: TestUser,
+    role: Option<Role>,
+) {
+    admin
+        .execute(ConversationRequest::AddMember { conversation_id, account_id: member.id, role })
+        .unwrap();
+}
+
+fn remove_member(admin: TestUser, conversation_id: ConversationId, member: TestUser) {
+    admin
+        .execute(ConversationRequest::RemoveMember { conversation_id, account_id: member.id })
+        .unwrap();
+}
+
+fn list_texts(user: TestUser, id: ConversationId) -> Vec<String> {
+    let texts = user.list_history(id).into_iter().filter_map(|it| match it.content {
+        MessageContent::Text(text) => Some(text),
+        _ => None,
+    });
+    texts.collect()
+}
+
+fn get_state(user: TestUser, id: ConversationId) -> ConversationState {
+    user.cluster.advance_time(10 * DELIVERY_TIME);
+    user.get_conversation(id).unwrap().status.state
+}
+
+#[test]
+fn stranger_opens_no_conversation_during_a_suspension() {
+    let cluster = create_cluster();
+    let [stranger, friend] =
+        ["stranger", "friend"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let user = TestUser::sign_up(&cluster, "user", DHAKA);
+    follow_account(user, friend);
+    refuse_strangers(user);
+    set_suspended(user, true);
+    assert_eq!(stranger.create_conversation(&[user], None), Err(ErrorCode::Blocked));
+    assert_eq!(stranger.create_conversation(&[user], Some("Group")), Err(ErrorCode::NotFound));
+    friend.create_conversation(&[user], None).unwrap();
+}
+
+#[test]
+fn each_period_of_an_unconfirmed_member_is_decided_by_its_own_adders() {
+    let cluster = create_cluster();
+    let [stranger, friend] =
+        ["stranger", "friend"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let user = TestUser::sign_up(&cluster, "user", DHAKA);
+    follow_account(user, friend);
+    refuse_strangers(user);
+    let ids @ [shared_id, ..] = ["1", "2", "3"].map(|title| {
+        let id = stranger.create_conversation(&[friend], Some(title)).unwrap();
+        add_member(stranger, id, friend, Some(Role::Admin));
+        id
+    });
+
+    user.set_cell_reachable(false);
+    [stranger, friend].into_iter().for_each(|it| add_member(it, shared_id, user, None));
+    friend.send_text(shared_id, "friend").unwrap();
+    let periods = [(stranger, "stranger"), (friend, "friend")];
+    for (id, [first, second]) in [(ids[1], periods), (ids[2], [periods[1], periods[0]])] {
+        add_member(first.0, id, user, None);
+        first.0.send_text(id, first.1).unwrap();
+        remove_member(first.0, id, user);
+        let rename = ConversationRequest::SetTitle { conversation_id: id, title: "later".into() };
+        stranger.execute(rename).unwrap();
+        add_member(second.0, id, user, None);
+        second.0.send_text(id, second.1).unwrap();
+    }
+    cluster.move_lease(friend.key.cell);
+    user.set_cell_reachable(true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+
+    let count_members = |id| friend.get_conversation(id).unwrap().members.unwrap().len();
+    assert_eq!(ids.map(count_members), [3, 3, 2]);
+    assert_eq!(ids.map(|id| list_texts(user, id)), [["friend"]; 3]);
+    assert_eq!(
+        user.get_conversation(ids[2]).unwrap().kind,
+        ConversationKind::Group { title: "3".into() }
+    );
+    assert_eq!(ids.map(|id| get_state(user, id)), [Active; 3]);
+}
+
+#[test]
+fn adder_decides_whether_a_group_is_a_request() {
+    for (home, is_reachable) in [(LAGOS, true), (DHAKA, true), (DHAKA, false)] {
+        let cluster = create_cluster();
+        let [stranger, friend] =
+            ["stranger", "friend"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+        let user = TestUser::sign_up(&cluster, "user", home);
+        follow_account(user, friend);
+        user.set_cell_reachable(is_reachable);
+        let ids = [(stranger, friend), (friend, stranger)].map(|(creator, adder)| {
+            let id = creator.create_conversation(&[adder], Some("Group")).unwrap();
+            add_member(creator, id, adder, Some(Role::Admin));
+            add_member(adder, id, user, None);
+            adder.send_text(id, "text").unwrap();
+            id
+        });
+        user.set_cell_reachable(true);
+        let list_states = || ids.map(|id| get_state(user, id));
+        assert_eq!(list_states(), [Active, Requested]);
+
+        let cursor = user.list_conversations(SyncPosition::Newest, 1).since_cursor;
+        user.set_blocked(stranger, true);
+        cluster.move_lease(user.key.cell);
+        assert_eq!(list_states(), [Active, Hidden]);
+        let changes = user.list_conversations(SyncPosition::Since(cursor), 20).items;
+        assert!(changes.iter().any(|it| it.conversation_id == ids[1]));
+
+        remove_member(friend, ids[1], user);
+        add_member(friend, ids[1], user, None);
+        assert_eq!(list_states(), [Active; 2]);
+    }
+}
+
+#[test]
+fn deleted_blocker_reveals_no_withheld_title() {
+    for (home, is_reachable) in [(LAGOS, true), (DHAKA, true), (DHAKA, false)] {
+        for is_ended in [false, true] {
+            let cluster = create_cluster();
+            let blocker = TestUser::sign_up(&cluster, "blocker", LAGOS);
+            let reader = TestUser::sign_up(&cluster, "reader", home);
+            let direct_id = reader.create_conversation(&[blocker], None).unwrap();
+            blocker.send_text(direct_id, "text").unwrap();
+            let id = blocker.create_conversation(&[reader], Some("secret")).unwrap();
+            cluster.advance_time(DELIVERY_TIME);
+            reader.set_cell_reachable(is_reachable);
+            for is_blocked in [true, !is_ended] {
+                // During the outage, the block is stored although its outcome is unknown.
+                _ = blocker.execute(PostRequest::SetBlocked { account_id: reader.id, is_blocked });
+            }
+            _ = blocker.delete_account(PASSWORD);
+            reader.set_cell_reachable(true);
+            cluster.advance_time(20 * DELIVERY_TIME);
+            cluster.move_lease(reader.key.cell);
+            let title = if is_ended { "secret" } else { "" }.into();
+            assert_eq!(
+                reader.get_conversation(id).unwrap().kind,
+                ConversationKind::Group { title }
+            );
+        }
+    }
+}
