@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "/dom.js",
     "/errors.js",
     "/event-stream.js",
+    "/file-preparation.js",
     "/files.js",
     "/inbox.js",
     "/likes.js",

@@ -2,7 +2,7 @@
 
 import {ignoreNotFound} from "../api.js";
 import {createElement, showToast} from "../dom.js";
-import {loadFile, prepareFile, uploadProgressed} from "../files.js";
+import {loadFile, uploadProgressed} from "../files.js";
 
 const MAX_ATTACHMENTS = 4;
 /** At this rate, the longest recording has 600 KB. */
@@ -104,6 +104,7 @@ export class FilePicker {
 
 	/** @param {Blob} source */
 	async #addFile(source, details = {}) {
+		const {prepareFile} = await import("../file-preparation.js");
 		const file = await prepareFile(source);
 		if (this.files.length >= MAX_ATTACHMENTS) return showToast("Send these four files first.");
 		Object.assign(file.details, details);

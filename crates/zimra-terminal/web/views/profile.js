@@ -10,7 +10,8 @@ import {
 	serializeCall,
 } from "../api.js";
 import {createElement, updateChildren} from "../dom.js";
-import {loadFile, prepareFile, uploadFile} from "../files.js";
+import {prepareFile} from "../file-preparation.js";
+import {loadFile, uploadFile} from "../files.js";
 import {openConversation} from "../open-conversation.js";
 import {entryAcknowledged} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
