@@ -34,12 +34,14 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [The archive filled its disk, unnoticed, and was then unreadable](archive-filled-its-disk.md)
 - [Two leads about an archive store on a full disk](archive-on-a-full-disk.md)
 - [A write searched the archive twice in series](archive-searches-ran-in-series.md)
+- [A candidate that copied a large batch of files counted as stalled (files-19)](candidate-timed-out-on-files.md)
 - [A clock step hid every later stall of the archive](clock-step-hid-an-archive-stall.md)
 - [One deletion made the purges of a host fill its disk (core3-1)](concurrent-purges.md)
 - [`archive.corrupt` could leave no room for the repair](corrupt-files-blocked-repair.md)
 - [A flipped bit in `fixed-keys.json` stopped a host (storage-8)](damaged-fixed-keys.md)
 - [A change log discarded events that were not archived](discarded-changes.md)
 - [Nothing repaired a store that its verification had discarded (core3-3)](discarded-store-was-not-repaired.md)
+- [A dismissed candidate copied its partition again, and kept deleted text (files-18)](dismissed-candidate-copied-again.md)
 - [A drain ignored the archive (operator-5)](drain-and-archive.md)
 - [An emptied directory voter counted as a good disk](emptied-voter-counted-as-good.md)
 - [A deleted account stayed in follower counts](erasure-delayed-follower-counts.md)
@@ -49,17 +51,26 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [An account's erasure overloaded the cell of its groups' members](erasure-overloaded-the-members-cell.md)
 - [One account deletion stalled a cell](erasure-stalled-its-cell.md)
 - [An account's erasure waited for another's](erasure-waited-for-another-account.md)
+- [The verification of files read the page cache (files-16)](file-verification-read-the-cache.md)
+- [A change of the retention deleted files early (files-7, ops-17)](files-expired-early.md)
+- [A former holder with a full disk kept deleted files (files-5)](full-holder-kept-deleted-files.md)
 - [A full tail refused repeats, and gave no retry delay](full-tail-refused-repeats.md)
 - [An anonymous sign-in made an account's writes depend on the archive](future-key-of-a-guess.md)
+- [Healing discarded an acknowledged file (files-1)](healing-discarded-a-file.md)
 - [A holder with files is replaced slowly while a tenth of all frames is lost](healing-with-files-under-loss.md)
+- [A reported file was no longer copied after its expiry (admin-1)](held-file-lost-its-completion.md)
 - [An archive holder that never returned left two copies (K4)](holder-that-never-returns.md)
 - [A directory voter that knew no commit counted as a bad disk](lagging-first-holder-was-a-bad-disk.md)
 - [Deleted text outlasted a short retention (storage-4)](late-erasures.md)
 - [Damage that no read met stayed on disk until a restart](latent-disk-damage.md)
 - [A lease kept returning to a holder with a slow disk (limits10-1)](lease-returned-to-a-slow-disk.md)
 - [The erasure of a long history waited for an unreachable cell](long-erasure-waited-for-an-unreachable-cell.md)
+- [A file whose completion a recovery had lost stayed for a day (K10)](lost-completion-kept-its-bytes.md)
+- [One lost file kept its partition from replacing a holder (files-11)](lost-file-stopped-healing.md)
 - [Tables outside the tree kept deleted text](orphaned-tables.md)
 - [A partition that had lost every copy of a batch never archived again](partition-without-its-last-batch.md)
+- [Parts of an upload shared disk blocks](parts-shared-disk-blocks.md)
+- [The status was healthy while a new file lacked copies (files-13)](pending-files-were-volatile.md)
 - [Deleted text outlasted its limit when a purge met a corrupt table](purge-of-corrupt-store.md)
 - [A purge that lacked space stopped archiving](purge-stopped-archiving.md)
 - [The purge timer stopped during a suspend](purge-timer-and-suspend.md)

@@ -56,6 +56,15 @@ pub trait KeyValueStore: Send + Sync {
         kind: WriteKind,
     ) -> Result<(), StoreError>;
 
+    /// Like [`Self::write_batch`] for `entries` that add no content, so that a full disk accepts them too.
+    fn write_removal(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+    ) -> Result<(), StoreError> {
+        self.write_batch(entries, kind)
+    }
+
     /// Returns whether the store has found damage, for example in the background, and waits for
     /// [`Self::reset`]. Unlike the other methods, it never blocks.
     fn is_corrupt(&self) -> bool {

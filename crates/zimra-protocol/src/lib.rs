@@ -48,7 +48,7 @@ pub use ids::{
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, MediaKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
-pub use media_store::{MediaDirectory, MediaName, MediaStage, MediaStore};
+pub use media_store::{DISK_BLOCK_BYTES, MediaDirectory, MediaName, MediaStage, MediaStore};
 pub use memory::{MemoryPart, MemoryScope};
 pub use public_ids::{
     AccountId, ConversationId, Cursor, InviteToken, MediaId, ParseIdError, PostId, SessionId,

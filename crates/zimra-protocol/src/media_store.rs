@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::api::MediaPurpose;
 use crate::{CellId, StoreError};
 
+/// The largest unit that a disk writes, and may garble, as a whole. Direct I/O is aligned to it.
+pub const DISK_BLOCK_BYTES: usize = 4096;
+
 /// The cell and number of an archive partition.
 pub type MediaDirectory = (CellId, u32);
 
@@ -35,6 +38,16 @@ pub trait MediaStore: Send + Sync {
     /// Returns the bytes within `range`, which end early if the file does. A file that is absent or that
     /// the disk has lost has none.
     fn read_file(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+        range: Range<usize>,
+    ) -> Result<Vec<u8>, StoreError>;
+
+    /// Like [`Self::read_file`], but bypasses the page cache. `range` starts at a multiple of
+    /// [`DISK_BLOCK_BYTES`].
+    fn read_file_from_disk(
         &self,
         directory: MediaDirectory,
         name: MediaName,

@@ -27,6 +27,6 @@ pub use faults::{FaultKind, Injection, Step, Target};
 pub use load::{LoadOptions, LoadReport, LoadScenario, simulate_load};
 pub use report::{Report, Summary};
 pub use simulation::{
-    simulate_archive_healing, simulate_missed_retirement, simulate_plane_loss, simulate_seed,
-    simulate_turnover,
+    simulate_archive_healing, simulate_file_faults, simulate_missed_retirement,
+    simulate_plane_loss, simulate_seed, simulate_turnover,
 };

@@ -10,8 +10,9 @@ use std::{panic, thread};
 use clap::Parser;
 use tracing::Level;
 use zimra_sim::{
-    LoadOptions, LoadScenario, Summary, simulate_archive_healing, simulate_load,
-    simulate_missed_retirement, simulate_plane_loss, simulate_seed, simulate_turnover,
+    LoadOptions, LoadScenario, Summary, simulate_archive_healing, simulate_file_faults,
+    simulate_load, simulate_missed_retirement, simulate_plane_loss, simulate_seed,
+    simulate_turnover,
 };
 
 thread_local! {
@@ -47,6 +48,9 @@ struct Arguments {
     /// After the random faults, destroy a whole plane under load, and recover its cells
     #[arg(long, conflicts_with_all = ["load", "missed_retirement", "archive_healing", "turnover"])]
     plane_loss: bool,
+    /// First hit the holders of a file between its acknowledgement and its batch
+    #[arg(long, conflicts_with_all = ["load", "missed_retirement", "archive_healing", "turnover", "plane_loss"])]
+    file_faults: bool,
     /// Run a load scenario, in which work takes time, in place of random faults
     #[arg(long, value_name = "SCENARIO")]
     load: Option<LoadScenario>,
@@ -85,6 +89,8 @@ fn main() -> ExitCode {
             simulate_missed_retirement
         } else if arguments.archive_healing {
             simulate_archive_healing
+        } else if arguments.file_faults {
+            simulate_file_faults
         } else if arguments.plane_loss {
             simulate_plane_loss
         } else if arguments.turnover {

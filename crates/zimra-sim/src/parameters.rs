@@ -62,6 +62,8 @@ pub(crate) struct Parameters {
     pub(crate) damages_retired_voters: bool,
     /// The outages that precede the random faults. They need an `archive_tail_age_s` of at most 4.
     pub(crate) archive_outages: Vec<ArchiveOutage>,
+    /// The fault that precedes those. It needs `has_files`.
+    pub(crate) file_fault: Option<crate::faults::FileFault>,
     /// The number of satellites that are destroyed in turn. The random faults last until then.
     pub(crate) destroyed_count: usize,
     pub(crate) locations: Vec<Location>,
@@ -123,6 +125,7 @@ impl Parameters {
             fault_phase_duration: random.draw_duration(8000..20_000),
             damages_retired_voters: false,
             archive_outages: Vec::new(),
+            file_fault: None,
             destroyed_count: 0,
             locations: random.choose_subset(&list_locations(), 0.3),
             user_count: random.draw_number(2..=5),

@@ -38,6 +38,9 @@ pub(crate) async fn run_scenario(simulation: &Rc<Simulation>) -> Result<(), Stri
     if simulation.parameters.damages_retired_voters {
         faults::damage_retired_voters(simulation).await;
     }
+    if let Some(fault) = simulation.parameters.file_fault {
+        faults::inject_file_fault(simulation, fault).await;
+    }
     faults::replace_archive_holders(simulation).await?;
     run_fault_phase(simulation).await?;
     simulation.sleep_for(FAULT_FREE_LOAD_DURATION).await;

@@ -74,6 +74,22 @@ pub fn simulate_archive_healing(seed: u64) -> Report {
     })
 }
 
+/// Like [`simulate_seed`], after faults of a file's holders between its acknowledgement and its batch:
+/// the silence of the two that have it, or in an odd seed a joint restart and three lost stores.
+pub fn simulate_file_faults(seed: u64) -> Report {
+    use crate::faults::FileFault::{RestartAndLosses, SilentCopies};
+    simulate_with_overrides(seed, |parameters| {
+        let (fault, tail_age_s) = [(SilentCopies, 3), (RestartAndLosses, 60)][seed as usize % 2];
+        (parameters.has_files, parameters.file_fault) = (true, Some(fault));
+        Arc::make_mut(&mut parameters.config).archive_tail_age_s = tail_age_s;
+        parameters.fault_mode = FaultMode::Overlapping;
+        // Lost frames would delay the fault until after the file's batch.
+        parameters.network = NetworkQuality::default();
+        parameters.max_action_interval_ms = 3000;
+        parameters.max_event_count *= 10;
+    })
+}
+
 /// Like [`simulate_seed`], but during the faults satellites are destroyed in turn, retired and
 /// replaced: 32 of them, which is all of the `dev` profile, if `seed` is a multiple of four.
 pub fn simulate_turnover(seed: u64) -> Report {

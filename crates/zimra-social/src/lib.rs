@@ -20,6 +20,7 @@ mod exclusive_write;
 mod golden_tests;
 mod keyed_write;
 pub mod media;
+mod media_expiries;
 pub mod messaging;
 pub mod moderation;
 pub mod outbox;

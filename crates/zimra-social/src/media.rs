@@ -14,8 +14,9 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MediaKey, MediaName, 
 
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
-use crate::streams::{Append, AppendOutcome, Body, Record, StreamKey};
-use crate::{CellClock, CellState, Table, define_requests};
+use crate::media_expiries::{self, ExpiryKey, ExpiryRanges};
+use crate::streams::{Append, AppendOutcome, Body, Record, StreamId, StreamKey};
+use crate::{CellClock, CellState, Rules, Table, define_requests};
 
 /// An account's quota is for each such period of its cell's clock.
 const QUOTA_PERIOD: Duration = Duration::from_secs(86_400);
@@ -53,16 +54,12 @@ impl MediaRecord {
     }
 }
 
-/// A time, an account index and a purpose.
-type ExpiryKey = (Timestamp, u32, MediaPurpose);
-
 /// What one cell stores of files besides their records. Times are those of its clock.
 #[derive(Default)]
 pub struct MediaState {
     /// The incomplete uploads, each with its expiry.
     uploads: Table<MediaName, (FileDescriptor, Timestamp)>,
-    /// The first and last record that are erased at an expiry.
-    expiries: Table<ExpiryKey, (u32, u32)>,
+    pub(crate) expiries: ExpiryRanges,
     /// The number of the [`QUOTA_PERIOD`] that `charged_bytes` is for.
     quota_period: u64,
     charged_bytes: Table<u32, u64>,
@@ -108,7 +105,7 @@ pub struct CreateUpload {
     pub quota_bytes: u64,
     /// When the upload is deleted if it is incomplete.
     pub upload_expiry: Timestamp,
-    /// When the file is deleted. Files share an entry if their expiries are equal.
+    /// When the file is deleted. Consecutive files share an entry if their expiries are equal.
     pub file_expiry: Option<Timestamp>,
 }
 
@@ -157,6 +154,10 @@ pub struct SetHold {
     pub expiry: Option<Timestamp>,
 }
 
+/// Deletes those of these files whose upload is incomplete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbortUploads(pub Vec<MediaName>);
+
 define_requests! {
     Media: Command -> Outcome {
         CreateUpload -> AppendOutcome,
@@ -165,6 +166,7 @@ define_requests! {
         SetAvatar -> (),
         ExpireMedia -> (),
         SetHold -> (),
+        AbortUploads -> (),
     }
 }
 
@@ -181,6 +183,12 @@ impl MediaState {
     /// Returns the file of an incomplete upload.
     pub fn find_upload(&self, name: MediaName) -> Option<FileDescriptor> {
         Some(self.uploads.get(&name)?.0)
+    }
+
+    /// Lists the incomplete uploads of the archive partition `number`.
+    pub fn list_uploads(&self, number: u32) -> impl Iterator<Item = MediaName> {
+        let names = self.uploads.iter().map(|(name, _)| *name);
+        names.filter(move |&name| StreamId::from_media_name(name).get_partition() == number)
     }
 
     /// Returns the avatar of the account `index`.
@@ -220,6 +228,25 @@ impl CellState {
         StreamKey::Media(AccountKey { cell: self.cell, index: name.owner }, name.purpose)
     }
 
+    /// Lists the undeleted files whose completion is in the tail of the archive partition `number`, each
+    /// with its declaration unless that is archived.
+    pub fn list_unarchived_files(
+        &self,
+        number: u32,
+    ) -> impl Iterator<Item = (MediaName, Option<FileDescriptor>)> {
+        let names = self.streams.list_media_records(number).filter_map(|(stream, record)| {
+            match MediaRecord::from_record(&record)? {
+                MediaRecord::Completion(sequence) => stream.to_media_name(sequence.into()),
+                MediaRecord::Declaration(_) => None,
+            }
+        });
+        names.filter(|&name| !self.is_media_deleted(name)).map(|name| {
+            let (stream, sequence) = (self.get_media_stream(name), name.sequence.into());
+            let record = self.streams.get_tail_record(stream, sequence);
+            (name, record.as_ref().and_then(MediaRecord::find_descriptor))
+        })
+    }
+
     /// Returns whether the file `name` is deleted or lost, as far as the cell knows without the archive.
     pub fn is_media_deleted(&self, name: MediaName) -> bool {
         let (stream, sequence) = (self.get_media_stream(name), name.sequence.into());
@@ -254,6 +281,11 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             }
             Ok(Outcome::SetHold(()))
         }
+        Command::AbortUploads(AbortUploads(mut names)) => {
+            names.retain(|&name| state.media.find_upload(name).is_some());
+            names.into_iter().for_each(|name| delete_file(state, name));
+            Ok(Outcome::AbortUploads(()))
+        }
     }
 }
 
@@ -280,12 +312,11 @@ fn create_upload(state: &mut CellState, command: CreateUpload) -> Result<AppendO
     }
     let outcome = state.streams.append_record(append, Ok(()), state.clock)?;
     if let AppendOutcome::Appended(sequence) = outcome {
-        let (media, sequence) = (&mut state.media, sequence as u32);
-        media.charged_bytes.insert(owner, total_bytes);
-        media.uploads.insert(MediaName { owner, purpose, sequence }, (file, upload_expiry));
+        let name = MediaName { owner, purpose, sequence: sequence as u32 };
+        state.media.charged_bytes.insert(owner, total_bytes);
+        state.media.uploads.insert(name, (file, upload_expiry));
         if let Some(expiry) = file_expiry {
-            media.expiries.get_or_insert_with((expiry, owner, purpose), || (sequence, 0)).1 =
-                sequence;
+            media_expiries::add_declaration(state, name, expiry);
         }
     }
     Ok(outcome)
@@ -305,12 +336,37 @@ fn complete_upload(state: &mut CellState, command: &CompleteUpload) -> Result<()
         return Err(Error::new(ErrorCode::Unavailable, "a holder of the file has been replaced"));
     }
     state.media.uploads.remove(&name);
-    let body = MediaRecord::Completion(name.sequence).to_body();
-    let record =
-        Record { sender: stream.get_owner(), idempotency_key: None, created_at: now, body };
-    state.streams.push_record(stream, &record);
+    let sequence = append_completion(state, name, now);
+    if is_under_replicated && state.clock.get_rules() >= Rules::V0_7 {
+        state.streams.under_replicated_completions.insert(stream.to_id(), sequence);
+    }
     state.streams.partitions.get_or_default(partition).is_under_replicated |= is_under_replicated;
     Ok(())
+}
+
+fn append_completion(state: &mut CellState, name: MediaName, now: Timestamp) -> u64 {
+    media_expiries::add_completion(state, name);
+    let (stream, body) =
+        (state.get_media_stream(name), MediaRecord::Completion(name.sequence).to_body());
+    let record =
+        Record { sender: stream.get_owner(), idempotency_key: None, created_at: now, body };
+    state.streams.push_record(stream, &record)
+}
+
+/// Appends a new completion of the held file `name`. Its range of expiries erases the first one, and a
+/// repair copies only files with a completion.
+fn repeat_completion(state: &mut CellState, name: MediaName) {
+    if !state.is_media_deleted(name) && state.media.find_upload(name).is_none() {
+        append_completion(state, name, state.clock.get_time());
+    }
+}
+
+/// Converts the expiries of files to [`Rules::V0_7`].
+pub(crate) fn migrate_expiries(state: &mut CellState) {
+    media_expiries::separate_ranges(state);
+    for name in Vec::from_iter(state.media_holds.deleted_files.iter().map(|(name, ())| *name)) {
+        repeat_completion(state, name);
+    }
 }
 
 fn delete_file(state: &mut CellState, name: MediaName) {
@@ -367,13 +423,16 @@ fn expire_media(state: &mut CellState, now: Timestamp) {
     {
         let name = MediaName { owner, purpose, sequence: first };
         names.push(name);
+        if state.clock.get_rules() >= Rules::V0_7 && state.media_holds.is_held(name) {
+            repeat_completion(state, name);
+        }
         let stream = state.get_media_stream(name);
         let gap = state.streams.gaps.list_sequences(stream).find(|it| it.contains(&first.into()));
         let next = gap.map_or(first + 1, |gap| gap.end as u32);
         if next <= last {
             state.media.expiries.insert(key, (next, last));
         } else {
-            state.media.expiries.remove(&key);
+            media_expiries::remove_range(state, key);
         }
     }
     names.into_iter().for_each(|name| delete_file(state, name));

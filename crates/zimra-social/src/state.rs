@@ -83,6 +83,8 @@ pub struct CellState {
     pub lost_batch_starts: Table<(u32, u64), u64>,
     /// The messages that can still be edited.
     pub edit_windows: messaging::EditWindows,
+    /// The ranges of expiring files that later uploads may extend.
+    pub(crate) open_expiry_ranges: crate::media_expiries::OpenRanges,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -172,6 +174,8 @@ checkpoint_fields!(CellState {
     publishing.blocks.replaced,
     messaging.conversations.unconfirmed_spans,
     messaging.adders,
+    open_expiry_ranges,
+    streams.under_replicated_completions,
 });
 
 impl CellState {
@@ -207,6 +211,7 @@ impl CellState {
             removed_reply_links: Table::default(),
             lost_batch_starts: Table::default(),
             edit_windows: Default::default(),
+            open_expiry_ranges: Table::default(),
         }
     }
 

@@ -18,12 +18,15 @@ use zimra_protocol::{CellId, MediaDirectory, MediaName, MediaStage, MediaStore, 
 use crate::directory::{RESERVED_BYTES, measure_available_bytes, remove_if_present, sync_parent};
 use crate::error::{IoContext, is_media_error};
 use crate::slots::list_names;
+use crate::verification::read_range_from_disk;
 use crate::{CurrentSnapshot, StorageError, create_directory};
 
 const MEDIA_DIRECTORY: &str = "media";
 /// Holds each complete file until it is synced. A start deletes it.
 const TEMPORARY_DIRECTORY: &str = "temporary";
 const PARTIAL_SUFFIX: &str = ".part";
+/// Copies from other holders end where a full disk has recovered, so they never make it count as full.
+const COPY_RESERVE_BYTES: u64 = 2 * RESERVED_BYTES;
 /// Uploads end well before the log counts the disk as full.
 const UPLOAD_RESERVE_BYTES: u64 = 4 * RESERVED_BYTES;
 
@@ -162,6 +165,19 @@ impl MediaStore for MediaFiles {
         }
     }
 
+    fn read_file_from_disk(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+        range: Range<usize>,
+    ) -> Result<Vec<u8>, StoreError> {
+        let (path, mut bytes) = (self.build_path(directory, name, stage), Vec::new());
+        let range = range.start as u64..range.end as u64;
+        read_range_from_disk(&path, range, |chunk| bytes.extend_from_slice(chunk))?;
+        Ok(bytes)
+    }
+
     fn write_part(
         &self,
         directory: MediaDirectory,
@@ -184,7 +200,7 @@ impl MediaStore for MediaFiles {
         name: MediaName,
         bytes: &[u8],
     ) -> Result<(), StoreError> {
-        self.check_space(RESERVED_BYTES)?;
+        self.check_space(COPY_RESERVE_BYTES)?;
         let path = self.prepare_change(directory, name, MediaStage::Complete);
         let number = self.next_temporary_number.fetch_add(1, Relaxed);
         let temporary_path = self.path.join(TEMPORARY_DIRECTORY).join(number.to_string());
@@ -258,6 +274,8 @@ mod tests {
         store.write_file(DIRECTORY, NAME, b"abcde").unwrap();
         assert_eq!(read_file(MediaStage::Partial), b"");
         assert_eq!(read_file(MediaStage::Complete), b"bcde");
+        let on_disk = store.read_file_from_disk(DIRECTORY, NAME, MediaStage::Complete, 0..100);
+        assert_eq!(on_disk.unwrap(), b"abcde");
         assert!(root.path().join("media/85283473fffffff-3/7-post-9").exists());
         assert_eq!(store.list_directories(), Ok(vec![DIRECTORY]));
         store.remove_file(DIRECTORY, NAME, MediaStage::Complete).unwrap();

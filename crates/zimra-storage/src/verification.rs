@@ -12,8 +12,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use crate::StorageError;
 use crate::error::{IoContext, is_media_error};
 
-/// The largest unit that a disk writes, and may garble, as a whole. Direct I/O is aligned to it.
-pub(crate) const BLOCK_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = zimra_protocol::DISK_BLOCK_BYTES;
 const READ_BYTES: usize = 256 * 1024;
 
 /// Returns the time of the first verification. It is random within `interval`, so that frequent

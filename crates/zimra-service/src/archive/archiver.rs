@@ -27,6 +27,7 @@ use super::calls::{BACKGROUND_OPTIONS, WriteBatch, call_holder};
 use super::candidates::{is_quorum, list_wider_satellites};
 use super::early_erasures::send_early_erasures;
 use super::holder::Batch;
+use super::media::TailFiles;
 use super::reader::estimate_reply_time;
 use super::renumbered_records::repeat_renumbered_deletions;
 use super::{PartitionId, audit};
@@ -391,9 +392,13 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
         .propose_command(partition.cell, TrimAcknowledgedBatch { membership_number, trim })
         .await?;
     // The version of a busy partition changes during every probe, but not before the next sealing.
-    if candidate_call.take_output().flatten().flatten().is_some() {
-        let command = ReplaceHolder { partition: number, membership_number, version };
-        service.propose_command(partition.cell, command).await?;
+    if let Some(candidate) = candidate_call.take_output().flatten().flatten() {
+        let files =
+            TailFiles::from_state(service, partition, &*service.host.read_cell(partition.cell)?);
+        if files.confirm_copies(service, &[candidate]).await {
+            let command = ReplaceHolder { partition: number, membership_number, version };
+            service.propose_command(partition.cell, command).await?;
+        }
     }
     service.archive.batch_count.update(|count| count + 1);
     service.archive.record_count.update(|count| count + record_count);

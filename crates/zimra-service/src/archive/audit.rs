@@ -18,6 +18,7 @@ use super::calls::{AuditPartition, BACKGROUND_OPTIONS, call_holder, probe_copy};
 use super::healing::Probe;
 use super::lost_erasures::repeat_lost_erasures;
 use super::lost_records::start_loss_check;
+use super::media::abort_lost_uploads;
 use crate::Service;
 use crate::steps::Pacer;
 
@@ -92,9 +93,10 @@ async fn check_holders(
         Some(it) => probe_copy(service, id, holder, it).await.is_ok_and(|copy| copy.has_version),
         None => true,
     };
-    let (mut replies, has_batch) = futures::join!(
+    let (mut replies, has_batch, abort_result) = futures::join!(
         join_all(placement.list_members().map(audit_copy)),
         join_all(placement.holders.map(&has_stalled_batch)),
+        abort_lost_uploads(service, id),
     );
     probe.is_candidate_current = replies.drain(placement.holders.len()..).any(|it| it.is_ok());
     probe.is_holder_current =
@@ -103,7 +105,7 @@ async fn check_holders(
     if !probe.is_readable {
         start_loss_check(service, id);
     }
-    probe.heal_partition(service).await.and(erasure_result)?;
+    probe.heal_partition(service).await.and(erasure_result).and(abort_result)?;
     let verified_version = replies.into_iter().flatten().min().or(verified_version);
     Ok(verified_version.filter(|&it| it < version).unwrap_or(0))
 }

@@ -12,7 +12,7 @@ use zimra_social::{TypedRequest, define_requests};
 use super::early_erasures::merge_first_erasures;
 use super::holder::{Batch, Holder, HolderError, VersionPage};
 use super::key_index::IndexedKey;
-use super::media::copy_batch_files;
+use super::media::{CheckedFiles, copy_batch_files};
 use super::placement::Placement;
 use super::prefetch::{self, PushRecords, PushedRecords};
 use super::{PartitionId, abandoned_chunks, reconciliation, repair};
@@ -229,13 +229,14 @@ pub(crate) async fn handle_worker_call(
     if let Some(placement) = assignment {
         reconciliation::register_copy(service, partition, placement);
     }
+    let mut files = CheckedFiles::new();
     if let WorkerCall::WriteBatch(WriteBatch { placement, batch, .. }) = call {
-        Box::pin(copy_batch_files(service, partition, *placement, batch)).await?;
+        files = Box::pin(copy_batch_files(service, partition, *placement, batch)).await?;
     }
     let owned_call = call.clone();
     let job = run_holder_job(service, Some(partition), move |holder| {
         assignment.map_or(Ok(()), |placement| holder.store_placement(partition, placement))?;
-        execute_call(holder, owned_call)
+        execute_call(holder, owned_call, &files)
     });
     let reply =
         job.await?.map_err(|it| convert_holder_error(service, partition, placement, &it))?;
@@ -256,6 +257,7 @@ pub(super) fn convert_holder_error(
         HolderError::InvalidBatch | HolderError::Store(StoreError::Unavailable(_)) => {
             tracing::warn!(%error, "an archive call failed");
         }
+        HolderError::Dropped => {}
         _ => repair::start_repair(service, partition, placement),
     }
     Error::new(ErrorCode::Unavailable, error.to_string())
@@ -265,20 +267,28 @@ async fn list_partitions(
     service: &Service,
     &ListPartitions { holder: caller, first }: &ListPartitions,
 ) -> Result<VersionPage, Error> {
-    let result = run_holder_job(service, None, move |holder| holder.list_versions(first)).await?;
+    let job = run_holder_job(service, None, move |holder| {
+        // A file leaves this list with its batch, so the versions must be read after it.
+        let pending_files = if first.is_none() { holder.list_pending_files()? } else { Vec::new() };
+        Ok(VersionPage { pending_files, ..holder.list_versions(first)? })
+    });
+    let result = job.await?;
     reconciliation::add_peers(service, [caller]);
     let mut page = result.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?;
     page.copies.retain(|copy| copy.get_placement(service).holders.contains(&caller));
-    if first.is_none() {
-        page.pending_files = service.shared.archive.media.list_pending_files(caller);
-    }
+    page.pending_files.retain(|(_, placement)| placement.holders.contains(&caller));
     Ok(page)
 }
 
-fn execute_call(holder: &Holder, call: WorkerCall) -> Result<WorkerReply, HolderError> {
+/// `files` are those of the batch, if `call` has one.
+fn execute_call(
+    holder: &Holder,
+    call: WorkerCall,
+    files: &CheckedFiles,
+) -> Result<WorkerReply, HolderError> {
     match call {
         WorkerCall::WriteBatch(WriteBatch { partition, batch, .. }) => {
-            holder.write_batch(partition, &batch).map(WorkerReply::WriteBatch)
+            holder.write_batch(partition, &batch, files).map(WorkerReply::WriteBatch)
         }
         WorkerCall::EraseRecords(call) => {
             holder.erase_records(&call).map(WorkerReply::EraseRecords)

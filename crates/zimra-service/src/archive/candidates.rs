@@ -28,7 +28,11 @@ pub(super) enum SearchScope {
 }
 
 /// Lists the satellites that are not retired, in the order of the partition's shard.
-fn rank_candidates(service: &Service, id: PartitionId, scope: SearchScope) -> Vec<SatelliteId> {
+pub(super) fn rank_candidates(
+    service: &Service,
+    id: PartitionId,
+    scope: SearchScope,
+) -> Vec<SatelliteId> {
     let shard = id.select_shard(service.cluster.archive_shard_count);
     let mut satellites = service.schedule.rank_archive_candidates(shard);
     let slots = service.host.get_slots();

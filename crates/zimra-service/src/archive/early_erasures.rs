@@ -73,7 +73,7 @@ impl StoredPartition<'_> {
         let mut versions = self.load_early_erasures()?;
         versions.extend(erasures.into_iter().map(|id| (id, version)));
         entries.push(encode_entry(self.partition.build_erasure_key(), &versions));
-        Ok(self.store.write_batch(entries, WriteKind::Erasure)?)
+        Ok(self.store.write_removal(entries, WriteKind::Erasure)?)
     }
 
     /// Returns the early erasures of the first of `versions` that has any.

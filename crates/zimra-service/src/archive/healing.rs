@@ -1,11 +1,13 @@
 //! Healing: a cell replaces a holder that has failed every probe for one audit interval.
 //!
 //! The cell first records a candidate, which copies the partition by the ordinary repair and
-//! receives the new batches. It takes the holder's place once it has the current version. A false
-//! suspicion therefore costs a copy, and nothing else.
+//! receives the new batches. It takes the holder's place once it has the current version and
+//! the files of the tail. A false suspicion therefore costs a copy, and nothing else.
 //!
 //! A probe of a silent holder can outlast a lease, so its result goes to the cell by a call. The
 //! commands name the state that they are based on, and do nothing in another.
+
+use std::time::Duration;
 
 use futures::future::join_all;
 use zimra_protocol::{Error, SatelliteId, Timestamp};
@@ -18,6 +20,7 @@ use super::candidates::{
     Replacement, SearchScope, count_conflicts_after, list_replacements, list_wider_satellites,
     plan_wider_spread, probe_other_copies, select_reachable,
 };
+use super::media::{TailFiles, probe_files};
 use crate::Service;
 
 /// The state of a partition at the start of a probe, and the answers to that probe.
@@ -25,6 +28,8 @@ pub(super) struct Probe {
     id: PartitionId,
     pub(super) partition: Partition,
     membership: Membership,
+    /// The files that the candidate needs beside the version.
+    tail_files: TailFiles,
     /// The time on the cell's clock.
     time: Timestamp,
     search_scope: SearchScope,
@@ -39,10 +44,13 @@ impl Probe {
     pub(super) fn new(service: &Service, id: PartitionId) -> Result<Self, Error> {
         let state = service.host.read_cell(id.cell)?;
         let is_recovered = state.streams.gaps.count_recoveries() > 0;
+        let membership = id.get_membership(service, &state);
+        let tail_files = membership.candidate.map(|_| TailFiles::from_state(service, id, &state));
         Ok(Self {
             id,
             partition: state.streams.get_partition(id.number).cloned().unwrap_or_default(),
-            membership: id.get_membership(service, &state),
+            membership,
+            tail_files: tail_files.unwrap_or_default(),
             time: service.get_cell_time(&state),
             search_scope: if is_recovered { SearchScope::All } else { SearchScope::Preferred },
             is_holder_current: [false; 3],
@@ -64,7 +72,10 @@ impl Probe {
             let index = usize::from(candidate.holder_index);
             previous.outage_starts[index].is_none() || !self.is_holder_current[index]
         });
-        let is_ready = self.membership.candidate.is_some() && self.is_candidate_current;
+        let is_ready = match self.membership.candidate.filter(|_| self.is_candidate_current) {
+            Some(it) => self.tail_files.confirm_copies(service, &[it.satellite]).await,
+            None => false,
+        };
         if is_ready || self.advance_candidate(service).await {
             let command =
                 ReplaceHolder { partition: id.number, membership_number: previous.number, version };
@@ -113,10 +124,27 @@ impl Probe {
             if !self.has_timed_out(service, candidate.satellite, candidate.progress_time) {
                 return false;
             }
+            if let Some(progress_time) = self.find_file_progress(service, candidate).await {
+                self.membership.candidate = Some(Candidate { progress_time, ..candidate });
+                return false;
+            }
         }
         let failed_candidate = previous.map(|candidate| candidate.satellite);
         self.set_candidate(self.select_candidate(service, is_unavailable, failed_candidate).await);
         false
+    }
+
+    /// Returns when `candidate` last made progress with files, unless that has timed out.
+    async fn find_file_progress(
+        &self,
+        service: &Service,
+        candidate: Candidate,
+    ) -> Option<Timestamp> {
+        let state = probe_files(service, self.id, candidate.satellite).await.ok()?;
+        // It lacks only files whose holders are silent, and so would any other candidate.
+        let idle_time = if self.is_candidate_current { Duration::ZERO } else { state.idle_time? };
+        (!state.has_write_failure && idle_time < get_audit_interval(&service.cluster))
+            .then(|| self.time - idle_time)
     }
 
     fn set_candidate(&mut self, replacement: Option<Replacement>) {

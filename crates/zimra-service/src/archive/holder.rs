@@ -16,7 +16,7 @@ use zimra_social::streams::{Manifest, Record};
 use super::PartitionId;
 use super::calls::EraseRecords;
 use super::layout::{decode_value, encode_entry, verify_value};
-use super::media::{MediaHolder, PendingFile};
+use super::media::{CheckedFiles, MediaHolder, PendingFile};
 use super::obsolete_copies::CopyRegistry;
 use super::placement::Placement;
 use super::reconciliation::Confirmation;
@@ -64,6 +64,10 @@ pub(super) enum HolderError {
     Diverged { fork: u64 },
     #[error("the archive partition is being dropped")]
     Dropping,
+    #[error("the archive partition has been dropped")]
+    Dropped,
+    #[error("the archive partition has changed since the files of the batch were checked")]
+    UncheckedFile,
     #[error("the archive partition has a missing or corrupt entry")]
     Damaged,
     #[error("the records of the batch do not match its manifest")]
@@ -179,13 +183,17 @@ impl Holder {
         })
     }
 
-    /// Syncs `batch`, unless `partition` already has it.
+    /// Syncs `batch`, unless `partition` already has it. `files` must have each of its files.
     pub(super) fn write_batch(
         &self,
         partition: PartitionId,
         batch: &Batch,
+        files: &CheckedFiles,
     ) -> Result<(), HolderError> {
-        self.write_partition(partition, |stored| stored.write_batch(batch))?;
+        self.write_partition(partition, |stored| {
+            self.require_registered_copy(partition)?;
+            stored.write_batch(batch, files)
+        })?;
         self.finish_media_batch(partition, batch)
     }
 
@@ -201,10 +209,12 @@ impl Holder {
         &self,
         partition: PartitionId,
         batch: &Batch,
+        files: &CheckedFiles,
     ) -> Result<ControlFlow<()>, HolderError> {
         let store = self.store.write().unwrap_or_else(PoisonError::into_inner);
         let stored = StoredPartition { store: &**store, partition };
-        let fork = match stored.write_batch(batch) {
+        self.require_registered_copy(partition)?;
+        let fork = match stored.write_batch(batch, files) {
             Err(HolderError::Diverged { fork }) => fork,
             result => {
                 drop(store);
@@ -305,7 +315,7 @@ impl StoredPartition<'_> {
         }
     }
 
-    fn write_batch(&self, batch: &Batch) -> Result<(), HolderError> {
+    fn write_batch(&self, batch: &Batch, files: &CheckedFiles) -> Result<(), HolderError> {
         let Batch { manifest, records } = batch;
         let stored_version = self.require_version(manifest.base_version)?;
         if stored_version >= manifest.version {
@@ -332,7 +342,7 @@ impl StoredPartition<'_> {
         }
         entries.extend(self.build_chunk_entries(batch));
         entries.extend(self.build_index_entries(batch));
-        entries.extend(self.build_file_entries(batch)?);
+        entries.extend(self.build_file_entries(batch, files)?);
         if has_lost_batches {
             // A new chunk replaces the empty one with its key.
             let mut unique_entries = BTreeMap::new();

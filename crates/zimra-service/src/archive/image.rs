@@ -12,6 +12,8 @@ use zimra_social::CellState;
 use zimra_social::streams::{Audit, RecordAudit, SealBatch, StreamId, TrimBatch};
 
 use super::holder::{Batch, Holder};
+use super::media::CheckedFiles;
+use super::placement::Placement;
 use super::{MemoryStore, PartitionId, audit};
 
 /// The batches of one partition.
@@ -69,8 +71,11 @@ impl PartitionImage {
     pub fn encode_entries(self) -> Vec<(Vec<u8>, Vec<u8>)> {
         let store = Arc::<MemoryStore>::default();
         let holder = Holder::new(store.clone(), store.clone());
+        let placement = Placement { revision: 0, holders: self.holders, candidate: None };
+        holder.copies.insert_unchecked(self.id, placement);
         for batch in self.batches {
-            holder.write_batch(self.id, &batch).expect("each batch follows the previous one");
+            let result = holder.write_batch(self.id, &batch, &CheckedFiles::new());
+            result.expect("each batch follows the previous one, and has no file");
         }
         Vec::from_iter(mem::take(&mut *store.lock_entries()))
     }

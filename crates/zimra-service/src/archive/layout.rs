@@ -11,6 +11,7 @@
 //! | `m` | version | the batch's manifest |
 //! | `e` | | the records that were erased ahead of their batch, each with a version |
 //! | `f` | owner, purpose, sequence number | a complete file that the holder must have |
+//! | `p` | owner, purpose, sequence number | a complete file without a batch, and the placement at its completion |
 //! | `r` | stream, first sequence number | a chunk of consecutive records |
 //! | `t` | key period, version | the [`KeyHash`] and sequence number of the batch's timely keys |
 //! | `k` | [`KeyHash`] of any other key | the record's sequence number |
@@ -58,8 +59,8 @@ impl PartitionId {
     }
 
     /// Returns the ranges of all keys except those of the version and the drop, in ascending order.
-    pub(super) fn list_content_ranges(self) -> [[Vec<u8>; 2]; 7] {
-        b"efhkmrt".map(|kind| self.build_range(kind))
+    pub(super) fn list_content_ranges(self) -> [[Vec<u8>; 2]; 8] {
+        b"efhkmprt".map(|kind| self.build_range(kind))
     }
 
     fn build_range(self, kind: u8) -> [Vec<u8>; 2] {
@@ -75,11 +76,25 @@ impl PartitionId {
         self.build_range(b'f')
     }
 
-    pub(super) fn build_file_key(
+    pub(super) fn build_file_key(self, name: MediaName) -> Vec<u8> {
+        self.build_name_key(b'f', name)
+    }
+
+    /// Returns the first and the last possible key of the partition's pending files.
+    pub(super) fn build_pending_range(self) -> [Vec<u8>; 2] {
+        self.build_range(b'p')
+    }
+
+    pub(super) fn build_pending_key(self, name: MediaName) -> Vec<u8> {
+        self.build_name_key(b'p', name)
+    }
+
+    fn build_name_key(
         self,
+        kind: u8,
         MediaName { owner, purpose, sequence }: MediaName,
     ) -> Vec<u8> {
-        self.build_key(b'f', &[&owner.to_be_bytes(), &[purpose as u8], &sequence.to_be_bytes()])
+        self.build_key(kind, &[&owner.to_be_bytes(), &[purpose as u8], &sequence.to_be_bytes()])
     }
 
     pub(super) fn build_erasure_key(self) -> Vec<u8> {
@@ -156,6 +171,7 @@ mod tests {
             .add_type::<Vec<(KeyHash, u64)>>("timely_keys")
             .add_type::<Placement>("placement")
             .add_type::<super::super::media::StoredFile>("file")
+            .add_type::<super::super::media::PendingFile>("pending_file")
             .assert_file("golden/archive.txt");
     }
 

@@ -12,6 +12,8 @@ use zimra_protocol::{
     StoreError, WriteKind,
 };
 
+type FileRead = Result<Vec<u8>, StoreError>;
+
 /// A [`KeyValueStore`] and [`MediaStore`] in memory. Files are entries of the kinds `F` and `P`, so
 /// whatever copies, rolls back or damages the entries does the same to them.
 #[derive(Debug, Default)]
@@ -19,6 +21,9 @@ pub struct MemoryStore {
     entries: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     failing_sync_count: AtomicU32,
     is_unreadable: AtomicBool,
+    is_full: AtomicBool,
+    /// By key, what a buffered read of a file returns until that is written again.
+    cached_reads: Mutex<BTreeMap<Vec<u8>, FileRead>>,
 }
 
 impl MemoryStore {
@@ -36,6 +41,29 @@ impl MemoryStore {
     pub fn inject_read_failure(&self) {
         self.lock_entries().clear();
         self.is_unreadable.store(true, Relaxed);
+    }
+
+    /// Makes the store refuse, or accept again, every write other than a removal.
+    pub fn set_full(&self, is_full: bool) {
+        self.is_full.store(is_full, Relaxed);
+    }
+
+    /// Makes buffered reads of the file with `key` return `result`, until it is written again. An error
+    /// fails the reads from the disk too.
+    pub fn inject_cached_read(&self, key: Vec<u8>, result: FileRead) {
+        self.lock_cached_reads().insert(key, result);
+    }
+
+    fn lock_cached_reads(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, FileRead>> {
+        self.cached_reads.lock().expect("no thread panics while it holds the cached reads")
+    }
+
+    fn read_range(&self, key: &[u8], range: Range<usize>, is_buffered: bool) -> FileRead {
+        let cached = self.lock_cached_reads().get(key).cloned().transpose()?;
+        let entries = self.lock_entries();
+        let bytes = cached.as_ref().filter(|_| is_buffered).or(entries.get(key));
+        let range = bytes.and_then(|bytes| bytes.get(range.start..range.end.min(bytes.len())));
+        Ok(range.unwrap_or_default().to_vec())
     }
 
     fn check_readable(&self) -> Result<(), StoreError> {
@@ -69,6 +97,17 @@ impl KeyValueStore for MemoryStore {
     }
 
     fn write_batch(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+    ) -> Result<(), StoreError> {
+        if self.is_full.load(Relaxed) {
+            return Err(StoreError::Unavailable("an injected fault filled the disk".to_owned()));
+        }
+        self.write_removal(entries, kind)
+    }
+
+    fn write_removal(
         &self,
         entries: Vec<(Vec<u8>, Vec<u8>)>,
         _: WriteKind,
@@ -127,10 +166,17 @@ impl MediaStore for MemoryStore {
         stage: MediaStage,
         range: Range<usize>,
     ) -> Result<Vec<u8>, StoreError> {
-        let entries = self.lock_entries();
-        let bytes = entries.get(&build_file_key(directory, name, stage));
-        let range = bytes.and_then(|bytes| bytes.get(range.start..range.end.min(bytes.len())));
-        Ok(range.unwrap_or_default().to_vec())
+        self.read_range(&build_file_key(directory, name, stage), range, true)
+    }
+
+    fn read_file_from_disk(
+        &self,
+        directory: MediaDirectory,
+        name: MediaName,
+        stage: MediaStage,
+        range: Range<usize>,
+    ) -> Result<Vec<u8>, StoreError> {
+        self.read_range(&build_file_key(directory, name, stage), range, false)
     }
 
     fn write_part(
@@ -154,6 +200,7 @@ impl MediaStore for MemoryStore {
         bytes: &[u8],
     ) -> Result<(), StoreError> {
         let key = build_file_key(directory, name, MediaStage::Complete);
+        self.lock_cached_reads().remove(&key);
         self.write_batch(vec![(key, bytes.to_vec())], WriteKind::Update)?;
         self.remove_file(directory, name, MediaStage::Partial)
     }

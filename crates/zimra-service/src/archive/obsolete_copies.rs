@@ -4,15 +4,17 @@
 //! an old disk, and those whose assignment a forced recovery has lost.
 //!
 //! Safety argument: only the cell allows a drop, and only after each of its holders has confirmed the
-//! current version. A satellite that becomes the candidate meanwhile gets a call before it can
-//! count, and that call either cancels the drop or finds version 0.
+//! current version and every file. A satellite that becomes the candidate meanwhile gets a call before
+//! it can count, and that call either cancels the drop or finds version 0. Nothing is added to a copy
+//! that is not registered, so no content escapes these checks.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{Error, MonotonicTime, SatelliteId, WorkClass, WriteKind};
@@ -22,9 +24,10 @@ use zimra_social::streams::get_seal_time;
 use super::PartitionId;
 use super::audit::{get_audit_interval, start_probe};
 use super::calls::{BACKGROUND_OPTIONS, probe_copy, run_holder_job};
-use super::holder::{HolderError, StoredPartition};
+use super::holder::{Holder, HolderError, StoredPartition};
 use super::layout::encode_entry;
 use super::lost_erasures::report_erasures;
+use super::media::{TailFiles, probe_files};
 use super::placement::Placement;
 use crate::{CallOptions, Service};
 
@@ -93,6 +96,17 @@ impl CopyRegistry {
     }
 }
 
+impl Holder {
+    /// Fails from the start of a drop, until the cell or a peer names the copy again.
+    pub(super) fn require_registered_copy(
+        &self,
+        partition: PartitionId,
+    ) -> Result<(), HolderError> {
+        let is_registered = self.copies.lock_copies().contains_key(&partition);
+        is_registered.then_some(()).ok_or(HolderError::Dropped)
+    }
+}
+
 /// A holder starts its purge half of the retention after a drop.
 pub(super) fn get_check_interval(service: &Service) -> Duration {
     let retention = Duration::from_secs(service.cluster.deleted_text_retention_s.into());
@@ -102,7 +116,7 @@ pub(super) fn get_check_interval(service: &Service) -> Duration {
 /// Runs on the cell's holder.
 pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<CopyUse, Error> {
     let &CheckCopy { partition: id, satellite, stored_version } = call;
-    let (partition, placement, lost_versions) = {
+    let (partition, placement, tail_files, lost_versions) = {
         let state = service.host.read_cell(id.cell)?;
         let (streams, placement) = (&state.streams, id.get_placement(service, &state));
         let partition = streams.get_partition(id.number).cloned().unwrap_or_default();
@@ -118,19 +132,39 @@ pub(super) async fn check_copy(service: &Service, call: &CheckCopy) -> Result<Co
         }
         let lost_versions =
             list_reported_versions(&state, id.number).filter(|it| stored_version < it.end);
-        (partition, placement, Vec::from_iter(lost_versions))
+        (
+            partition,
+            placement,
+            TailFiles::from_state(service, id, &state),
+            Vec::from_iter(lost_versions),
+        )
     };
-    if partition.version > 0 {
-        let probes = placement.holders.map(|it| probe_copy(service, id, it, partition.version));
-        if !join_all(probes).await.into_iter().all(|copy| copy.is_ok_and(|it| it.has_version)) {
-            start_probe(service, id);
-            return Ok(CopyUse::Source);
-        }
+    let (holders, version) = (placement.holders, partition.version);
+    if (version > 0 && !has_three_copies(service, id, holders, version).await)
+        || !tail_files.confirm_copies(service, &holders).await
+    {
+        start_probe(service, id);
+        return Ok(CopyUse::Source);
     }
     Ok(CopyUse::Obsolete {
         has_missed_erasure: stored_version < partition.erasure_version,
         lost_versions,
     })
+}
+
+/// Returns whether each of `holders` has `version` and its files.
+async fn has_three_copies(
+    service: &Service,
+    id: PartitionId,
+    holders: [SatelliteId; 3],
+    version: u64,
+) -> bool {
+    let (copies, files) = futures::join!(
+        join_all(holders.map(|it| probe_copy(service, id, it, version))),
+        try_join_all(holders.map(|it| probe_files(service, id, it))),
+    );
+    copies.into_iter().all(|copy| copy.is_ok_and(|it| it.has_version))
+        && files.is_ok_and(|states| !states.iter().any(|it| it.may_lack_files))
 }
 
 /// Asks the cell of each copy whose check is due. Only one task of a satellite may call it.
@@ -176,22 +210,24 @@ async fn drop_if_obsolete(
             }
         }
     };
-    let is_unclaimed = move |copies: &BTreeMap<_, RegisteredCopy>| {
-        copies.get(&partition).is_some_and(|copy| copy.check_time == check_time)
-    };
     let start_drop = run_holder_job(service, Some(partition), move |holder| {
         holder.write_partition(partition, |stored| {
-            let is_obsolete = is_unclaimed(&holder.copies.lock_copies());
-            is_obsolete.then(|| stored.start_drop()).transpose()
+            let unclaimed_copy = match holder.copies.lock_copies().entry(partition) {
+                Entry::Occupied(copy) if copy.get().check_time == check_time => Some(copy.remove()),
+                _ => None,
+            };
+            unclaimed_copy.map(|_| stored.start_drop()).transpose()
         })
     });
-    start_drop.await.ok()?.ok()??;
-    finish_drop(service, partition, kind).await?;
-    service.archive.dropped_copy_count.update(|count| count + 1);
-    let mut copies = registry.lock_copies();
-    if is_unclaimed(&copies) {
-        copies.remove(&partition);
+    let result = async {
+        start_drop.await.ok()?.ok()??;
+        finish_drop(service, partition, kind).await
+    };
+    if result.await.is_none() {
+        registry.insert_unchecked(partition, placement);
+        return None;
     }
+    service.archive.dropped_copy_count.update(|count| count + 1);
     Some(())
 }
 
@@ -227,7 +263,7 @@ impl StoredPartition<'_> {
             encode_entry(self.partition.build_drop_key(), &()),
             encode_entry(self.partition.build_version_key(), &0_u64),
         ];
-        Ok(self.store.write_batch(entries, WriteKind::Update)?)
+        Ok(self.store.write_removal(entries, WriteKind::Update)?)
     }
 
     /// Deletes the next entries from `first_key`, and returns where to continue. Manifests precede
@@ -261,7 +297,7 @@ impl StoredPartition<'_> {
                 (None, last_kind)
             }
         };
-        self.store.write_batch(keys.into_iter().map(|key| (key, Vec::new())).collect(), kind)?;
+        self.store.write_removal(keys.into_iter().map(|key| (key, Vec::new())).collect(), kind)?;
         Ok(next_key)
     }
 }

@@ -55,6 +55,11 @@ impl Confirmation {
         *state = ConfirmationState { generation, ..ConfirmationState::default() };
     }
 
+    /// Returns whether the partitions and files of the store were listed since it last lost data.
+    pub(super) fn is_store_listed(&self) -> bool {
+        self.lock_state().is_store_listed
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, ConfirmationState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -199,6 +204,9 @@ async fn catch_up_with_peer(service: &Service, peer: SatelliteId, timeout: Durat
         });
         let results = stream::iter(repairs).buffer_unordered(MAX_CONCURRENT_REPAIRS);
         is_current &= results.filter(|result| ready(result.is_none())).count().await == 0;
+        for &(file, placement) in &page.pending_files {
+            register_copy(service, file.partition, placement);
+        }
         is_current &= copy_pending_files(service, page.pending_files).await.is_ok();
         first = page.next;
         if first.is_none() {

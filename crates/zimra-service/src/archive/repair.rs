@@ -94,9 +94,9 @@ impl Repair<'_> {
         let (source, batches) = replies.filter_map(std::future::ready).next().await?;
         let batch_count = batches.len() as u64;
         for batch in batches.into_iter().map(Arc::new) {
-            copy_batch_files(service, partition, self.placement, &batch).await.ok()?;
+            let files = copy_batch_files(service, partition, self.placement, &batch).await.ok()?;
             let write_batch = run_holder_job(service, Some(partition), move |holder| {
-                holder.copy_batch(partition, &batch)
+                holder.copy_batch(partition, &batch, &files)
             });
             if write_batch.await.ok()?.ok()?.is_break() {
                 break;

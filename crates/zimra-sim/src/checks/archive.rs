@@ -9,7 +9,7 @@ use zimra_replication::Role;
 use zimra_service::select_archive_shard;
 use zimra_social::CellState;
 
-use super::lost_batches::{KeptBatches, is_upload_open};
+use super::lost_batches::KeptBatches;
 use crate::cluster::Cluster;
 
 /// The cell and partition number in an archive key.
@@ -58,6 +58,12 @@ pub(crate) fn list_archived_partitions(cluster: &Cluster) -> Vec<ArchivedPartiti
     replicas.sort_by_key(|replica| replica.0);
     let cells = BTreeMap::from_iter(replicas.into_iter().map(|(_, cell, it)| (cell, it)));
     cells.into_values().flatten().collect()
+}
+
+/// Returns the holders of the first partition of `cell`, which has all accounts of a simulation.
+pub(crate) fn get_archive_holders(cluster: &Cluster, cell: CellId) -> [SatelliteId; 3] {
+    let partition = list_archived_partitions(cluster).into_iter().find(|it| it.cell == cell);
+    partition.map_or_else(|| get_first_holders(cluster, cell, 0), |it| it.holders)
 }
 
 impl ArchivedPartition {
@@ -138,13 +144,7 @@ fn compare_stores(cluster: &Cluster, includes_former_holders: bool) -> Result<()
             true => !batches.is_some_and(|it| it.is_lost_entry(key[1], suffix, value)),
             false => includes_former_holders,
         });
-        let may_lack_copies = || {
-            batches.is_some()
-                && matches!(key[1], b'F' | b'f')
-                && values.keys().all(|it| expected.contains(it))
-                && is_upload_open(cluster, cell, suffix)
-        };
-        if !values.is_empty() && values.keys().ne(&expected) && !may_lack_copies() {
+        if !values.is_empty() && values.keys().ne(&expected) {
             let actual = values.keys();
             return Err(format!("archive key {key_text} is on {actual:?}, not on {expected:?}"));
         }

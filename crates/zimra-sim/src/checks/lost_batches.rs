@@ -5,11 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zimra_protocol::api::MediaPurpose;
 use zimra_protocol::codec::decode;
 use zimra_protocol::hash::hash_value;
-use zimra_protocol::{CellId, MediaName};
-use zimra_replication::Role;
 use zimra_social::streams::{Manifest, Record, StreamId};
 
 use super::archive::{ArchivedPartition, PARTITION_BYTES};
@@ -47,25 +44,6 @@ fn list_entries(
         }
     }
     result
-}
-
-/// Returns whether `cell` counts the file with the key `suffix` as an open upload. If a recovery has lost
-/// its completion, the holders of that time keep its bytes and their index entry until it expires, and no
-/// later one needs them.
-pub(super) fn is_upload_open(cluster: &Cluster, cell: CellId, suffix: &[u8]) -> bool {
-    let Some((owner, [purpose, sequence @ ..])) = suffix.split_first_chunk() else { return false };
-    let name = MediaName {
-        owner: u32::from_be_bytes(*owner),
-        purpose: MediaPurpose::ALL[usize::from(*purpose)],
-        sequence: u32::from_be_bytes(sequence.try_into().expect("the key ends with a number")),
-    };
-    cluster.list_cores().any(|(_, core)| {
-        core.list_groups().into_iter().any(|group| {
-            core.get_group_status(group).is_some_and(|status| status.role == Role::Holder)
-                && (core.get_cell_state(group))
-                    .is_some_and(|it| it.cell == cell && it.media.find_upload(name).is_some())
-        })
-    })
 }
 
 impl KeptBatches {

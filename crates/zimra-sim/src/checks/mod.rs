@@ -24,7 +24,7 @@ use zimra_protocol::api::Password;
 use zimra_protocol::{CellId, GroupId, IdCipher, SatelliteId, Timestamp};
 
 pub(crate) use self::archive::{
-    check_archive_copies, check_archive_holders, list_archived_partitions,
+    check_archive_copies, check_archive_holders, get_archive_holders, list_archived_partitions,
 };
 pub(crate) use self::convergence::{Subject, check_redundancy, list_unconverged};
 use self::counts::SeenCounts;

@@ -242,7 +242,7 @@ impl Checks {
             },
             // The history checks the cause of a missing file.
             Operation::Media(MediaRequest::ReadMedia { .. }) => code == NotFound,
-            // A late copy can follow the deletion, and disks that are lost in turn can lose a part.
+            // A late copy can follow the deletion, and the uploader checks the cause of a missing part.
             Operation::Media(MediaRequest::CreateUpload { .. }) => code == NotFound,
             Operation::Media(MediaRequest::CompleteUpload { .. }) => {
                 matches!(code, NotFound | ErrorCode::InvalidRequest)

@@ -15,6 +15,8 @@ pub(crate) struct SimulatedArchive {
     pub(crate) corrupted_keys: BTreeSet<Vec<u8>>,
     /// The keys that the store had when it lost data.
     pub(crate) lost_keys: BTreeSet<Vec<u8>>,
+    /// How often the store has lost or damaged data.
+    pub(crate) damage_count: u32,
     backup: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -32,7 +34,8 @@ impl SimulatedArchive {
     /// Leaves nothing of the store, not even a backup or an injected failure.
     pub(super) fn replace_disk(&mut self) {
         self.clear();
-        *self = Self { lost_keys: std::mem::take(&mut self.lost_keys), ..Self::default() };
+        let (lost_keys, damage_count) = (std::mem::take(&mut self.lost_keys), self.damage_count);
+        *self = Self { lost_keys, damage_count, ..Self::default() };
     }
 
     pub(crate) fn clear(&mut self) {
@@ -46,10 +49,12 @@ impl SimulatedArchive {
     }
 
     fn record_loss(&mut self) {
+        self.damage_count += 1;
         self.lost_keys.extend(self.store.lock_entries().keys().cloned());
     }
 
     pub(crate) fn corrupt_values(&mut self, random: &Random) {
+        self.damage_count += 1;
         for (key, value) in self.store.lock_entries().iter_mut() {
             if random.draw_bool(0.1) {
                 let index = random.draw_number(0..value.len());

@@ -16,7 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Two audit intervals of 40 s, and the copies.
 const HEALING_TIMEOUT: Duration = Duration::from_secs(130);
 /// The time in which the groups of a satellite that has returned regain three voters.
-const REPAIR_DURATION: Duration = Duration::from_secs(5);
+pub(super) const REPAIR_DURATION: Duration = Duration::from_secs(5);
 
 /// How an archive holder fails, and returns after its replacement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,6 +4,7 @@
 //! only when everything that another disk lost has been repaired.
 
 mod archive_outages;
+mod file_faults;
 mod kinds;
 mod plane_loss;
 mod retired_voters;
@@ -17,6 +18,7 @@ use zimra_protocol::{GroupId, SatelliteId};
 use zimra_replication::Role;
 
 pub(crate) use self::archive_outages::{ArchiveOutage, replace_archive_holders};
+pub(crate) use self::file_faults::{FileFault, inject_file_fault};
 pub use self::kinds::FaultKind;
 pub(crate) use self::plane_loss::{destroy_plane, recover_plane};
 pub(crate) use self::retired_voters::damage_retired_voters;

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::assert_seeds_pass;
-use crate::{FaultKind, Step, Target, simulate_archive_healing, simulate_missed_retirement};
+use crate::{
+    FaultKind, Step, Target, simulate_archive_healing, simulate_file_faults,
+    simulate_missed_retirement,
+};
 
 #[test]
 fn r28_cell_exists_once_after_its_creator_dies_at_each_step() {
@@ -41,6 +44,13 @@ fn voter_that_missed_its_retirement_revives_no_membership() {
 #[test]
 fn archive_holders_that_are_lost_stopped_or_cut_off_are_replaced_and_drop_their_copies() {
     for report in (0..3).map(simulate_archive_healing) {
+        assert!(report.violations.is_empty(), "{report}");
+    }
+}
+
+#[test]
+fn file_outlives_the_faults_of_its_holders_that_precede_its_batch() {
+    for report in (0..8).map(simulate_file_faults) {
         assert!(report.violations.is_empty(), "{report}");
     }
 }

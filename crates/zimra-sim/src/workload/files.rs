@@ -6,9 +6,10 @@ use zimra_protocol::api::{
     Operation, PostRequest, Response, SendOptions, Upload,
 };
 use zimra_protocol::limits::{MAX_MEDIA_PART_BYTES, MEDIA_BLOCK_BYTES};
-use zimra_protocol::{MediaId, UploadId};
+use zimra_protocol::{MediaId, SatelliteId, UploadId};
 
 use super::Session;
+use crate::checks::get_archive_holders;
 use crate::simulation::Simulation;
 
 const MAX_FILE_BYTES: usize = 5000;
@@ -59,6 +60,7 @@ impl Session {
             self.execute_upload(MediaRequest::CreateUpload { purpose, file, content }).await?;
         let upload_id = upload.upload_id;
         if upload.media.is_none() {
+            let holders = self.list_part_holders(upload_id);
             for (offset, block) in (0..)
                 .step_by(MEDIA_BLOCK_BYTES as usize)
                 .zip(bytes.chunks(MEDIA_BLOCK_BYTES as usize))
@@ -71,17 +73,35 @@ impl Session {
                 });
                 write.await.map_err(|error| format!("a part of {upload_id} got {error}"))?;
             }
-            upload = self.complete_upload(upload_id, &bytes).await?;
+            upload = self.complete_upload(upload_id, &bytes, holders).await?;
         }
         upload.media.map(|media| media.media_id).ok_or(format!("{upload:?} is incomplete"))
     }
 
-    /// No repair covers the parts of an upload, so disks that are lost in turn can take both copies of one.
-    async fn complete_upload(&self, upload_id: UploadId, bytes: &Bytes) -> Result<Upload, String> {
+    /// Lists the holders of the upload `upload_id`, each with the damage count of its store.
+    fn list_part_holders(&self, upload_id: UploadId) -> [(SatelliteId, u32); 3] {
+        let simulation = &self.device.simulation;
+        let key = simulation.cipher.decrypt_upload(upload_id).expect("the cluster issued the id");
+        let cluster = simulation.cluster.borrow();
+        let holders = get_archive_holders(&cluster, key.owner.cell);
+        holders.map(|it| (it, cluster.satellites.get(&it).map_or(0, |it| it.archive.damage_count)))
+    }
+
+    /// No repair covers the parts of an upload, so one may be missing once two of the `holders` from its
+    /// start have been damaged or replaced.
+    async fn complete_upload(
+        &self,
+        upload_id: UploadId,
+        bytes: &Bytes,
+        holders: [(SatelliteId, u32); 3],
+    ) -> Result<Upload, String> {
         loop {
-            let completion = self.device.build_request(MediaRequest::CompleteUpload { upload_id });
-            if let Ok(Response::Upload(upload)) = self.device.send_request(&completion, 2).await {
-                return Ok(upload);
+            let result = self.execute_upload(MediaRequest::CompleteUpload { upload_id }).await;
+            let current_holders = self.list_part_holders(upload_id);
+            if result.is_ok()
+                || holders.iter().filter(|it| current_holders.contains(it)).count() > 1
+            {
+                return result;
             }
             for range in
                 self.execute_upload(MediaRequest::GetUpload { upload_id }).await?.missing_ranges

@@ -39,7 +39,7 @@ pub(crate) struct Workload {
     invites: RefCell<Vec<zimra_protocol::InviteToken>>,
     likes: RefCell<engagement::Likes>,
     /// Every acknowledged file.
-    files: RefCell<Vec<MediaId>>,
+    pub(crate) files: RefCell<Vec<MediaId>>,
     shared_positions: RefCell<rich_actions::SharedPositions>,
     pushes: RefCell<push::PushRecord>,
     /// Numbers devices and writes.

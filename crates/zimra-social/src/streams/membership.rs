@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{SatelliteId, Timestamp};
 
-use super::{Streams, TrimBatch};
+use super::{StreamId, Streams, TrimBatch};
 
 /// The satellites that store a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +92,9 @@ impl Streams {
 
     /// Returns whether `partition` lacks a copy, whatever its holders have just confirmed.
     pub(super) fn is_degraded(&self, partition: u32) -> bool {
+        let streams = StreamId::get_range(StreamId::list_owners(partition));
         self.gaps.lost_batches.find_versions(partition).is_some()
+            || self.under_replicated_completions.range(streams).next().is_some()
             || self.find_membership(partition).is_some_and(Membership::is_degraded)
     }
 

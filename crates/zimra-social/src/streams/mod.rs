@@ -78,6 +78,8 @@ pub struct Streams {
     pub(crate) partitions: FlatTable<u32, Partition>,
     pub(crate) audits: FlatTable<u32, Audit>,
     pub(crate) memberships: Table<u32, Membership>,
+    /// By stream, the last completion of a file in the tail that a member has not confirmed.
+    pub(crate) under_replicated_completions: Table<StreamId, u64>,
     pub(crate) refusals: Refusals,
     /// Set if the cell was empty under rules that stored no `read_sequence` of a send.
     pub(crate) has_all_read_sequences: Option<bool>,
@@ -94,6 +96,7 @@ impl Streams {
             partitions: FlatTable::default(),
             audits: FlatTable::default(),
             memberships: Table::default(),
+            under_replicated_completions: Table::default(),
             refusals: Refusals::default(),
             has_all_read_sequences: None,
             gaps: Gaps::default(),

@@ -173,8 +173,19 @@ impl Streams {
 
     /// Returns whether the tail of the partition `number` has a record of a file. It scans all streams.
     pub fn has_unarchived_media(&self, number: u32) -> bool {
-        let mut tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(number)));
-        tails.any(|tail| tail.stream.is_media() && tail.has_records())
+        self.list_media_records(number).next().is_some()
+    }
+
+    /// Lists the records of files in the tail of the partition `number`. It scans all streams.
+    pub(crate) fn list_media_records(
+        &self,
+        number: u32,
+    ) -> impl Iterator<Item = (StreamId, RecordRef<'_>)> {
+        let tails = self.tails.list_tails(StreamId::get_range(StreamId::list_owners(number)));
+        tails.filter(|tail| tail.stream.is_media()).flat_map(|tail| {
+            let stream = tail.stream;
+            tail.list_records(0..=u64::MAX).map(move |(_, record)| (stream, record))
+        })
     }
 
     /// Lists the deleted records of `partition` whose payload the archive may still have.
@@ -315,9 +326,16 @@ impl Streams {
         command: &TrimBatch,
         mut visit_last_record: impl FnMut(StreamId, u64, &RecordRef),
     ) {
-        let is_degraded = self.is_degraded(command.partition);
         let Some(partition) = self.partitions.get_mut(&command.partition) else { return };
         let manifest = partition.sealed_batch.take_if(|batch| batch.version == command.version);
+        for range in manifest.iter().flat_map(|manifest| &manifest.ranges) {
+            let completions = &mut self.under_replicated_completions;
+            if completions.get(&range.stream).is_some_and(|&sequence| sequence <= range.last) {
+                completions.remove(&range.stream);
+            }
+        }
+        let is_degraded = self.is_degraded(command.partition);
+        let partition = self.partitions.get_or_default(command.partition);
         if manifest.is_some() || partition.version == command.version {
             partition.version = command.version;
             partition.is_under_replicated = command.is_under_replicated || is_degraded;

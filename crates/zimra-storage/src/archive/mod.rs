@@ -34,6 +34,8 @@ use crate::{CurrentSnapshot, Snapshot, StorageError, snapshot};
 pub const ARCHIVE_DIRECTORY: &str = "archive";
 /// The store is reported as unwritable for this long after a failed write, unless a later one succeeds.
 const WRITE_FAILURE_REPORT_DURATION: Duration = Duration::from_secs(60);
+/// A removal may use the reserve of the write-ahead log down to this, because it frees the disk.
+const REMOVAL_RESERVE_BYTES: u64 = RESERVED_BYTES / 16;
 
 /// An emulated fault of the archive's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +147,38 @@ impl ArchiveStore {
         ]
     }
 
+    /// Syncs `entries`, unless the disk has less than `reserve_bytes` free.
+    fn write_entries(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+        reserve_bytes: u64,
+    ) -> Result<(), StoreError> {
+        self.maintain_snapshot();
+        let Store { maintenance, .. } = &*self.0;
+        self.0.run_operation(|database| {
+            // The last batch may enter the reserve, so that a disk that refuses one counts as full.
+            self.0.require_free_bytes(reserve_bytes)?;
+            let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
+            let write = || database.write_batch(entries, is_sync_failing);
+            let is_erasure = kind != WriteKind::Update;
+            let start_time = match kind {
+                WriteKind::ErasureSince(time) => Some(UNIX_EPOCH + Duration::from_micros(time.0)),
+                _ => None,
+            };
+            let result =
+                if is_erasure { maintenance.run_erasure(start_time, write) } else { write() };
+            let needs_flush = database.needs_flush() || database.is_compaction_behind();
+            if needs_flush {
+                maintenance.request_flush();
+            }
+            if needs_flush || is_erasure {
+                Maintenance::wake_thread(&self.0)?;
+            }
+            result
+        })
+    }
+
     /// Returns the default value, and creates no file, if nothing was ever written.
     fn run_read<T: Default>(
         &self,
@@ -192,16 +226,20 @@ impl Store {
             && self.directory.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound)
     }
 
-    /// Fails unless `size_bytes` are free beside the reserve of the write-ahead log. The files of a
-    /// corrupt store are deleted early if they keep the disk from having that, or count as full.
+    /// Fails unless `size_bytes` are free beside the reserve of the write-ahead log.
     fn require_space(&self, size_bytes: u64) -> Result<(), Failure> {
+        self.require_free_bytes(RESERVED_BYTES + size_bytes)
+    }
+
+    /// The files of a corrupt store are deleted early if they keep the disk from having `required_bytes`,
+    /// or count as full.
+    fn require_free_bytes(&self, required_bytes: u64) -> Result<(), Failure> {
         let mut available_bytes = measure_available_bytes(&self.directory)?;
         let health = self.lock_health();
         if is_active(health.limited_space_until) {
             available_bytes = available_bytes.min(health.space_limit_bytes);
         }
         drop(health);
-        let required_bytes = RESERVED_BYTES + size_bytes;
         if available_bytes < required_bytes + RESERVED_BYTES {
             self.maintenance.expire_corrupt_files();
         }
@@ -317,32 +355,18 @@ impl KeyValueStore for ArchiveStore {
         entries: Vec<(Vec<u8>, Vec<u8>)>,
         kind: WriteKind,
     ) -> Result<(), StoreError> {
-        self.maintain_snapshot();
-        let Store { maintenance, .. } = &*self.0;
-        let result = self.0.run_operation(|database| {
-            // The last batch may enter the reserve, so that a disk that refuses one counts as full.
-            self.0.require_space(0)?;
-            let is_sync_failing = is_active(self.0.lock_health().failing_sync_until);
-            let write = || database.write_batch(entries, is_sync_failing);
-            let is_erasure = kind != WriteKind::Update;
-            let start_time = match kind {
-                WriteKind::ErasureSince(time) => Some(UNIX_EPOCH + Duration::from_micros(time.0)),
-                _ => None,
-            };
-            let result =
-                if is_erasure { maintenance.run_erasure(start_time, write) } else { write() };
-            let needs_flush = database.needs_flush() || database.is_compaction_behind();
-            if needs_flush {
-                maintenance.request_flush();
-            }
-            if needs_flush || is_erasure {
-                Maintenance::wake_thread(&self.0)?;
-            }
-            result
-        });
+        let result = self.write_entries(entries, kind, RESERVED_BYTES);
         self.0.lock_health().unwritable_until = matches!(result, Err(StoreError::Unavailable(_)))
             .then(|| Instant::now() + WRITE_FAILURE_REPORT_DURATION);
         result
+    }
+
+    fn write_removal(
+        &self,
+        entries: Vec<(Vec<u8>, Vec<u8>)>,
+        kind: WriteKind,
+    ) -> Result<(), StoreError> {
+        self.write_entries(entries, kind, REMOVAL_RESERVE_BYTES)
     }
 
     fn is_corrupt(&self) -> bool {

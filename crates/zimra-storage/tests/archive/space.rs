@@ -37,6 +37,18 @@ fn full_store_refuses_writes_and_opens_for_reads_without_writing() {
     fixture.wait_for_metric("unwritable_archive_stores", 0);
 }
 
+#[test]
+fn full_store_accepts_a_removal_and_stays_unwritable() {
+    let fixture = Fixture::new();
+    fixture.write_value("key", "stored").unwrap();
+    limit_space(&fixture, RESERVED_BYTES / 4);
+    assert!(fixture.write_value("other", "refused").is_err());
+    let entries = vec![(b"key".to_vec(), Vec::new())];
+    fixture.get_store().write_removal(entries, WriteKind::Erasure).unwrap();
+    assert_eq!(fixture.read_value("key"), Ok(None));
+    fixture.wait_for_metric("unwritable_archive_stores", 1);
+}
+
 /// Returns a store of 4 MB with 3 MiB free beside the reserve, once its purge is overdue.
 fn create_store_with_overdue_purge() -> Fixture {
     let mut fixture = Fixture::new();

@@ -6,12 +6,15 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{FileBytes, FileDescriptor};
 use zimra_protocol::{Error, ErrorCode, MediaName, MediaStage};
 use zimra_social::define_requests;
-use zimra_social::media::{MediaRecord, create_not_found_error};
+use zimra_social::media::create_not_found_error;
 
 use super::StoredFile;
 use super::blocks::{BLOCK_BYTES, Blocks, count_blocks, join_blocks};
-use super::copies::copy_file;
+use super::checks::restore_file;
+use super::copies::{copy_file, copy_pending_files};
 use super::holder::StoreResult;
+use super::pending::record_pending_file;
+use super::progress::{FileState, get_file_state};
 use crate::Service;
 use crate::archive::PartitionId;
 use crate::archive::calls::{convert_holder_error, run_holder_job};
@@ -58,6 +61,37 @@ pub struct ReadFile {
     pub(super) range: Range<usize>,
 }
 
+/// Succeeds once the member has each of `files`, other than deleted and lost ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyFiles {
+    pub(super) partition: PartitionId,
+    pub(super) placement: Placement,
+    /// The version that has the declarations which `files` omits.
+    pub(super) version: u64,
+    pub(super) files: Vec<(MediaName, Option<FileDescriptor>)>,
+}
+
+/// Returns the state of the member's files of a partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeFiles(pub(super) PartitionId);
+
+/// Returns whether the member has found `file` to be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeLoss {
+    pub(super) file: StoredFile,
+    /// A version that has the completion of the file.
+    pub(super) version: u64,
+}
+
+/// Returns those of `names` that the member has in a batch, or has completed under a placement before
+/// `revision`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCompletedFiles {
+    pub(super) partition: PartitionId,
+    pub(super) names: Vec<MediaName>,
+    pub(super) revision: u64,
+}
+
 define_requests! {
     Media: WorkerCall -> WorkerReply {
         WritePart -> (),
@@ -65,6 +99,10 @@ define_requests! {
         ListBlocks -> Option<Vec<bool>>,
         ReadBlocks -> Option<Blocks>,
         ReadFile -> Option<FileBytes>,
+        CopyFiles -> (),
+        ProbeFiles -> FileState,
+        ProbeLoss -> bool,
+        FindCompletedFiles -> Vec<MediaName>,
     }
 }
 
@@ -86,22 +124,15 @@ pub(crate) async fn handle_worker_call(
     match call.clone() {
         WorkerCall::WritePart(WritePart { file, placement, first_index, content }) => {
             register_copy(service, file.partition, placement);
+            let is_padded = super::has_release_7(service);
             let job = run_media_job(service, file.partition, Some(placement), move |holder| {
                 holder.media.store.check_upload_space()?;
-                holder.write_part(&file, first_index, &content.0)
+                holder.write_part(&file, first_index, &content.0, is_padded)
             });
             job.await.map(WorkerReply::WritePart)
         }
-        WorkerCall::CompleteFile(CompleteFile { file, placement, content }) => {
-            register_copy(service, file.partition, placement);
-            let Some(FileBytes(content)) = content else {
-                return copy_file(service, (file, placement)).await.map(WorkerReply::CompleteFile);
-            };
-            let job = run_media_job(service, file.partition, Some(placement), move |holder| {
-                holder.media.store.check_upload_space()?;
-                holder.write_file((file, placement), &content)
-            });
-            job.await.map(WorkerReply::CompleteFile)
+        WorkerCall::CompleteFile(call) => {
+            complete_file(service, call).await.map(WorkerReply::CompleteFile)
         }
         WorkerCall::ListBlocks(ListBlocks(file)) => {
             let job = run_media_job(service, file.partition, None, move |holder| {
@@ -117,33 +148,77 @@ pub(crate) async fn handle_worker_call(
             job.await.map(WorkerReply::ReadBlocks)
         }
         WorkerCall::ReadFile(call) => read_file(service, call).await.map(WorkerReply::ReadFile),
+        WorkerCall::CopyFiles(CopyFiles { partition, placement, version, files }) => {
+            register_copy(service, partition, placement);
+            let job = run_media_job(service, partition, Some(placement), move |holder| {
+                holder.read_partition(partition, version, |stored| {
+                    let resolve_file = |(name, it)| stored.resolve_file(name, it).transpose();
+                    files.into_iter().filter_map(resolve_file).collect::<Result<Vec<_>, _>>()
+                })
+            });
+            let files = job.await?.into_iter().map(|file| (file, placement)).collect();
+            copy_pending_files(service, files).await.map(WorkerReply::CopyFiles)
+        }
+        WorkerCall::ProbeFiles(ProbeFiles(partition)) => {
+            Ok(WorkerReply::ProbeFiles(get_file_state(service, partition)))
+        }
+        WorkerCall::ProbeLoss(ProbeLoss { file, version }) => {
+            let job = run_media_job(service, file.partition, None, move |holder| {
+                holder.read_partition(file.partition, 0, |stored| {
+                    Ok(stored.has_version(version)? && !stored.is_file_indexed(file.name)?)
+                })
+            });
+            job.await.map(WorkerReply::ProbeLoss)
+        }
+        WorkerCall::FindCompletedFiles(FindCompletedFiles { partition, names, revision }) => {
+            let job = run_media_job(service, partition, None, move |holder| {
+                holder.filter_completed_files(partition, names, revision)
+            });
+            job.await.map(WorkerReply::FindCompletedFiles)
+        }
     }
+}
+
+async fn complete_file(service: &Service, call: CompleteFile) -> Result<StoreResult, Error> {
+    let CompleteFile { file, placement, content } = call;
+    register_copy(service, file.partition, placement);
+    let result = match content {
+        None => copy_file(service, (file, placement)).await?,
+        Some(FileBytes(content)) => {
+            let job = run_media_job(service, file.partition, Some(placement), move |holder| {
+                holder.media.store.check_upload_space()?;
+                holder.write_file(&file, &content)
+            });
+            job.await?
+        }
+    };
+    if result == StoreResult::Stored {
+        record_pending_file(service, (file, placement)).await?;
+    }
+    Ok(result)
 }
 
 async fn read_file(service: &Service, call: ReadFile) -> Result<Option<FileBytes>, Error> {
     let ReadFile { partition, placement, version, name, descriptor, range } = call;
     let indexes = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
     let job = run_media_job(service, partition, Some(placement), move |holder| {
-        let read_descriptor = || {
-            holder.read_partition(partition, version, |stored| {
-                let record = stored.find_declaration(name)?.ok_or(HolderError::Damaged)?;
-                Ok(MediaRecord::find_descriptor(&record))
-            })
+        let file = match descriptor {
+            Some(descriptor) => Some(StoredFile { partition, name, descriptor }),
+            None => holder.read_partition(partition, version, |it| it.resolve_file(name, None))?,
         };
-        let Some(descriptor) = descriptor.map_or_else(read_descriptor, |it| Ok(Some(it)))? else {
-            return Ok(None);
-        };
-        let file = StoredFile { partition, name, descriptor };
+        let Some(file) = file else { return Ok(None) };
         let content =
             join_blocks(&holder.media.read_blocks(&file, MediaStage::Complete, indexes)?);
-        let read_file =
-            || holder.media.read_blocks(&file, MediaStage::Complete, 0..count_blocks(&descriptor));
+        let read_file = || {
+            holder.media.read_blocks(&file, MediaStage::Complete, 0..count_blocks(&file.descriptor))
+        };
         let is_absent = content.is_none() && read_file()?.iter().all(Option::is_none);
         Ok(Some((file, content, is_absent)))
     });
     let Some((file, content, is_absent)) = job.await? else { return Ok(None) };
     let Some(content) = content else {
-        service.spawn_task(async move |service| _ = copy_file(&service, (file, placement)).await);
+        service
+            .spawn_task(async move |service| _ = restore_file(&service, (file, placement)).await);
         let error = Error::new(ErrorCode::Unavailable, "the file has a damaged block");
         return Err(if is_absent { create_not_found_error() } else { error });
     };

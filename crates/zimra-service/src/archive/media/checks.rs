@@ -13,7 +13,8 @@ use zimra_protocol::{CellId, Error, MediaName, WorkClass, WriteKind};
 
 use super::StoredFile;
 use super::calls::run_media_job;
-use super::copies::repair_file;
+use super::copies::{copy_file, repair_file};
+use super::pending::PendingFile;
 use crate::Service;
 use crate::archive::PartitionId;
 use crate::archive::audit::get_audit_interval;
@@ -44,7 +45,7 @@ pub(in crate::archive) fn find_deleted_media(
 
 impl Holder {
     /// Checks `block_count` blocks of each indexed file from `first_key`, and records the missing ones.
-    /// Returns the bytes read, and where to continue.
+    /// A check of all blocks reads the disk. Returns the bytes read, and where to continue.
     fn check_files(
         &self,
         first_key: Vec<u8>,
@@ -68,7 +69,12 @@ impl Holder {
             })
         })?;
         for file in files {
-            let is_intact = self.media.has_blocks(&file, block_count)?;
+            let result = match block_count {
+                usize::MAX => self.media.verify_file(&file),
+                _ => self.media.has_blocks(&file, block_count),
+            };
+            // A copy replaces an unreadable file too.
+            let is_intact = result.unwrap_or(false);
             let mut state = self.media.lock_state();
             state.is_used = true;
             if !is_intact {
@@ -88,8 +94,7 @@ impl Holder {
         for name in names {
             // The batch of an indexed file may have been lost by a forced recovery.
             let is_known = self.read_partition(partition, 0, |stored| {
-                Ok(stored.store.get(&partition.build_file_key(name))?.is_some()
-                    && stored.find_declaration(name)?.is_some())
+                Ok(stored.is_file_indexed(name)? && stored.find_declaration(name)?.is_some())
             })?;
             if !self.remove_if_deleted(partition, name)? && !is_known {
                 unknown_names.push(name);
@@ -98,12 +103,13 @@ impl Holder {
         Ok(unknown_names)
     }
 
-    /// Removes a file that no member needs, and its entry in the index.
+    /// Removes a file that no member needs, and its entries.
     fn forget_file(&self, partition: PartitionId, name: MediaName) -> Result<(), HolderError> {
         self.write_partition(partition, |stored| {
-            let key = partition.build_file_key(name);
-            if stored.store.get(&key)?.is_some() {
-                stored.store.write_batch(vec![(key, Vec::new())], WriteKind::Update)?;
+            for key in [partition.build_file_key(name), partition.build_pending_key(name)] {
+                if stored.store.get(&key)?.is_some() {
+                    stored.store.write_removal(vec![(key, Vec::new())], WriteKind::Update)?;
+                }
             }
             Ok(())
         })?;
@@ -183,18 +189,36 @@ async fn repair_missing_files(service: &Service) {
 }
 
 async fn repair_missing_file(service: &Service, file: StoredFile) -> Option<()> {
-    let StoredFile { partition, name, .. } = file;
-    let is_indexed = run_media_job(service, partition, None, move |holder| {
-        holder
-            .read_partition(partition, 0, |it| Ok(it.store.get(&partition.build_file_key(name))?))
-    });
-    let placement = read_placement(service, partition).await?;
-    if is_indexed.await.ok()?.is_some() && !repair_file(service, (file, placement)).await.ok()? {
-        let job =
-            run_media_job(service, partition, None, move |it| it.forget_file(partition, name));
-        job.await.ok()?;
+    let placement = read_placement(service, file.partition).await?;
+    repair_indexed_file(service, (file, placement)).await.ok().map(drop)
+}
+
+/// Copies a file that a read has found to be absent or damaged.
+pub(super) async fn restore_file(service: &Service, file: PendingFile) -> Result<(), Error> {
+    // The loss of any other file is known, or is found by its batch.
+    if !repair_indexed_file(service, file).await? {
+        copy_file(service, file).await?;
     }
-    Some(())
+    Ok(())
+}
+
+/// Copies `file`, or records its loss. Returns `false`, and does nothing, if the index lacks it.
+async fn repair_indexed_file(service: &Service, file: PendingFile) -> Result<bool, Error> {
+    let StoredFile { partition, name, .. } = file.0;
+    let find_version = run_media_job(service, partition, None, move |holder| {
+        holder.read_partition(partition, 0, |stored| {
+            // A damaged copy returns to version 0, but keeps the manifests and index of later ones.
+            let version = stored.get_version()?;
+            let is_current =
+                version > 0 && stored.scan_manifests(version + 1..=u64::MAX, 1)?.is_empty();
+            Ok(stored.is_file_indexed(name)?.then_some(is_current.then_some(version)))
+        })
+    });
+    let Some(version) = find_version.await? else { return Ok(false) };
+    if !repair_file(service, file, version).await? {
+        run_media_job(service, partition, None, move |it| it.forget_file(partition, name)).await?;
+    }
+    Ok(true)
 }
 
 async fn read_placement(service: &Service, partition: PartitionId) -> Option<Placement> {

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::api::FileDescriptor;
 use zimra_protocol::hash::hash_bytes;
-use zimra_protocol::{MediaName, MediaStage, MediaStore, SatelliteId};
+use zimra_protocol::{MediaName, MediaStage, MediaStore};
 use zimra_social::media::MediaRecord;
 use zimra_social::streams::{Record, RecordId, StreamId};
 
@@ -14,13 +15,12 @@ use super::StoredFile;
 use super::blocks::{
     Blocks, STORED_BLOCK_BYTES, count_blocks, decode_blocks, encode_blocks, merge_blocks,
 };
+use super::copies::CheckedFiles;
+use super::pending::PendingFile;
+use super::progress::CopyProgress;
 use crate::archive::PartitionId;
 use crate::archive::holder::{Batch, Holder, HolderError, StoredPartition};
 use crate::archive::layout::{Entry, encode_entry};
-use crate::archive::placement::Placement;
-
-/// A complete file that no stored batch names yet.
-pub(in crate::archive) type PendingFile = (StoredFile, Placement);
 
 pub(in crate::archive) struct MediaHolder {
     pub(super) store: Arc<dyn MediaStore>,
@@ -31,9 +31,11 @@ pub(in crate::archive) struct MediaHolder {
 pub(super) struct VolatileState {
     /// Whether the satellite has had a file since it started. No check runs until then.
     pub(super) is_used: bool,
+    /// The pending files from before the upgrade to release 7 was finalized. Later ones are in the store.
     pub(super) pending_files: BTreeMap<(PartitionId, MediaName), PendingFile>,
     /// The files of the index that a check has found to be absent or damaged.
     pub(super) missing_files: BTreeMap<(PartitionId, MediaName), StoredFile>,
+    pub(super) progress: BTreeMap<PartitionId, CopyProgress>,
 }
 
 /// The result of an attempt to store a whole file.
@@ -62,12 +64,6 @@ impl MediaHolder {
         !self.lock_state().missing_files.is_empty()
     }
 
-    /// Lists the pending files that `peer` must have too.
-    pub(in crate::archive) fn list_pending_files(&self, peer: SatelliteId) -> Vec<PendingFile> {
-        let state = self.lock_state();
-        state.pending_files.values().filter(|it| it.1.holders.contains(&peer)).copied().collect()
-    }
-
     pub(super) fn read_blocks(
         &self,
         file: &StoredFile,
@@ -88,6 +84,23 @@ impl MediaHolder {
     ) -> Result<bool, HolderError> {
         let indexes = 0..block_count.min(count_blocks(&file.descriptor));
         Ok(self.read_blocks(file, MediaStage::Complete, indexes)?.iter().all(Option::is_some))
+    }
+
+    /// Returns whether the complete file is readable and intact.
+    pub(super) fn has_file(&self, file: &StoredFile) -> bool {
+        self.has_blocks(file, usize::MAX).unwrap_or(false)
+    }
+
+    /// Returns whether the disk, and not only the page cache, has every block of the complete file.
+    pub(super) fn verify_file(&self, file: &StoredFile) -> Result<bool, HolderError> {
+        let (directory, block_count) =
+            (file.partition.to_directory(), count_blocks(&file.descriptor));
+        let range = 0..block_count * STORED_BLOCK_BYTES;
+        let stored =
+            self.store.read_file_from_disk(directory, file.name, MediaStage::Complete, range)?;
+        Ok(decode_blocks(&file.descriptor, 0..block_count, stored.into())
+            .iter()
+            .all(Option::is_some))
     }
 
     pub(super) fn remove_file(
@@ -114,26 +127,23 @@ impl Holder {
             return Ok(None);
         }
         // A completion removes the partial file only after it has written the other.
-        let mut blocks = self.media.read_blocks(file, MediaStage::Partial, indexes.clone())?;
-        let complete_blocks = self.media.read_blocks(file, MediaStage::Complete, indexes)?;
-        let partial_blocks = std::mem::replace(&mut blocks, complete_blocks);
+        let partial_blocks = self.media.read_parts(file, indexes.clone())?;
+        let mut blocks = self.media.read_blocks(file, MediaStage::Complete, indexes)?;
         merge_blocks(&mut blocks, partial_blocks);
         Ok(Some(blocks))
     }
 
-    /// Syncs `content`, which starts at the block `first_index`.
+    /// See [`MediaHolder::write_part`].
     pub(super) fn write_part(
         &self,
         file: &StoredFile,
         first_index: usize,
         content: &[u8],
+        is_padded: bool,
     ) -> Result<(), HolderError> {
         self.prepare_file_write(file)?;
         if !self.media.has_blocks(file, 1)? {
-            let stored = encode_blocks(&file.descriptor, first_index, content);
-            let (directory, offset) =
-                (file.partition.to_directory(), first_index * STORED_BLOCK_BYTES);
-            self.media.store.write_part(directory, file.name, offset, &stored)?;
+            self.media.write_part(file, first_index, content, is_padded)?;
         }
         self.remove_if_deleted(file.partition, file.name).map(drop)
     }
@@ -141,28 +151,23 @@ impl Holder {
     /// Syncs the whole `content`, if it has the declared hash.
     pub(super) fn write_file(
         &self,
-        (file, placement): PendingFile,
+        file: &StoredFile,
         content: &[u8],
     ) -> Result<StoreResult, HolderError> {
-        let StoredFile { partition, name, ref descriptor } = file;
+        let StoredFile { partition, name, ref descriptor } = *file;
         let (store, directory) = (&self.media.store, partition.to_directory());
         if hash_bytes(content) != descriptor.sha256 {
             store.remove_file(directory, name, MediaStage::Partial)?;
             return Ok(StoreResult::WrongHash);
         }
-        self.prepare_file_write(&file)?;
+        self.prepare_file_write(file)?;
         store.write_file(directory, name, &encode_blocks(descriptor, 0, content))?;
-        self.read_partition(partition, 0, |stored| {
-            if stored.store.get(&partition.build_file_key(name))?.is_none() {
-                self.media.lock_state().pending_files.insert((partition, name), (file, placement));
-            }
-            Ok(())
-        })?;
         let is_deleted = self.remove_if_deleted(partition, name)?;
         Ok(if is_deleted { StoreResult::Deleted } else { StoreResult::Stored })
     }
 
-    fn prepare_file_write(&self, file: &StoredFile) -> Result<(), HolderError> {
+    pub(super) fn prepare_file_write(&self, file: &StoredFile) -> Result<(), HolderError> {
+        self.require_registered_copy(file.partition)?;
         self.media.lock_state().is_used = true;
         let is_dropping = self.read_partition(file.partition, 0, |stored| stored.is_dropping())?;
         if is_dropping { Err(HolderError::Dropping) } else { Ok(()) }
@@ -175,8 +180,8 @@ impl Holder {
         partition: PartitionId,
         name: MediaName,
     ) -> Result<bool, HolderError> {
-        let record = self.read_partition(partition, 0, |stored| stored.find_declaration(name))?;
-        let is_deleted = record.is_some_and(|record| record.get_payload().is_none());
+        let is_deleted =
+            self.read_partition(partition, 0, |stored| stored.is_file_deleted(name))?;
         if is_deleted {
             self.media.remove_file(partition, name)?;
         }
@@ -209,6 +214,7 @@ impl Holder {
     /// Removes all files of `partition`, if its drop has started.
     pub(in crate::archive) fn drop_files(&self, partition: PartitionId) -> Result<(), HolderError> {
         if self.read_partition(partition, 0, |stored| stored.is_dropping())? {
+            self.media.lock_state().progress.remove(&partition);
             let mut names = self.media.store.list_files(partition.to_directory())?.into_iter();
             names.try_for_each(|name| self.media.remove_file(partition, name))?;
         }
@@ -252,29 +258,61 @@ impl StoredPartition<'_> {
         Ok(self.find_records(&[id])?.pop().flatten())
     }
 
+    pub(super) fn is_file_deleted(&self, name: MediaName) -> Result<bool, HolderError> {
+        Ok(self.find_declaration(name)?.is_some_and(|record| record.get_payload().is_none()))
+    }
+
+    pub(super) fn is_file_indexed(&self, name: MediaName) -> Result<bool, HolderError> {
+        Ok(self.store.get(&self.partition.build_file_key(name))?.is_some())
+    }
+
+    /// Returns the file `name` unless it is deleted. Without `descriptor`, its declaration must be stored.
+    pub(super) fn resolve_file(
+        &self,
+        name: MediaName,
+        descriptor: Option<FileDescriptor>,
+    ) -> Result<Option<StoredFile>, HolderError> {
+        let descriptor = match descriptor {
+            None => MediaRecord::find_descriptor(
+                &self.find_declaration(name)?.ok_or(HolderError::Damaged)?,
+            ),
+            descriptor => descriptor,
+        };
+        Ok(descriptor.map(|descriptor| StoredFile { partition: self.partition, name, descriptor }))
+    }
+
     /// Lists the files that `batch` completes, unless they are deleted.
     pub(super) fn list_batch_files(&self, batch: &Batch) -> Result<Vec<StoredFile>, HolderError> {
         let records = BTreeMap::from_iter(batch.list_media_records());
         let (deleted_names, mut files) = (batch.list_deleted_names(), Vec::new());
         for name in batch.list_completed_names().filter(|name| !deleted_names.contains(name)) {
-            let record = match records.get(&name) {
-                Some(&record) => record.clone(),
-                None => self.find_declaration(name)?.ok_or(HolderError::Damaged)?,
-            };
-            let (partition, descriptor) = (self.partition, MediaRecord::find_descriptor(&record));
-            files.extend(descriptor.map(|descriptor| StoredFile { partition, name, descriptor }));
+            match records.get(&name).map(|&record| MediaRecord::find_descriptor(record)) {
+                Some(None) => {}
+                descriptor => files.extend(self.resolve_file(name, descriptor.flatten())?),
+            }
         }
         Ok(files)
     }
 
-    /// Returns the changes of `batch` to the index of files.
+    /// Returns the changes of `batch` to the index of files and to the pending ones. The index omits
+    /// the lost ones of `files`, which is the record of their loss.
     pub(in crate::archive) fn build_file_entries(
         &self,
         batch: &Batch,
+        files: &CheckedFiles,
     ) -> Result<Vec<Entry>, HolderError> {
-        let build_key = |name| self.partition.build_file_key(name);
-        let files = self.list_batch_files(batch)?.into_iter();
-        let removals = batch.list_deleted_names().into_iter().map(|it| (build_key(it), Vec::new()));
-        Ok(files.map(|file| encode_entry(build_key(file.name), &file)).chain(removals).collect())
+        let (mut entries, partition) = (Vec::new(), self.partition);
+        for file in self.list_batch_files(batch)? {
+            if *files.get(&file.name).ok_or(HolderError::UncheckedFile)? {
+                entries.push(encode_entry(partition.build_file_key(file.name), &file));
+            }
+        }
+        let mut names = batch.list_deleted_names();
+        entries.extend(names.iter().map(|&name| (partition.build_file_key(name), Vec::new())));
+        names.extend(batch.list_completed_names());
+        for key in names.into_iter().map(|name| partition.build_pending_key(name)) {
+            entries.extend(self.store.get(&key)?.map(|_| (key, Vec::new())));
+        }
+        Ok(entries)
     }
 }

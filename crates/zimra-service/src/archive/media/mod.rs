@@ -4,7 +4,8 @@
 //! records are archived at the next inspection, and a member accepts their batch only after it has the
 //! file, which it otherwise `copies` from the others. So a member at a version has every file up to that
 //! version, and whatever repairs, replaces or drops a copy of the partition does the same for its files.
-//! Until that batch, a holder lists the file as *pending* to each peer that compares its store.
+//! Until that batch, a holder lists the file as `pending` to each peer that compares its store, and the
+//! cell lets no holder go before its successors have the files of the `tail`.
 //!
 //! A holder removes a file when it stores the tombstone of its declaration. `checks` finds the files that
 //! a crash or a recovery has left behind, and those that the disk has lost.
@@ -14,7 +15,11 @@ mod calls;
 mod checks;
 mod copies;
 mod holder;
+mod parts;
+mod pending;
+mod progress;
 mod replicas;
+mod tail;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::FileDescriptor;
@@ -23,16 +28,20 @@ use zimra_social::streams::StreamId;
 
 pub(crate) use calls::{WorkerCall, WorkerReply, handle_worker_call};
 pub(super) use checks::{FindDeletedMedia, check_store, find_deleted_media, run_checks};
-pub(super) use copies::{RunningCopies, copy_batch_files, copy_pending_files};
-pub(super) use holder::{MediaHolder, PendingFile};
+pub(super) use copies::{CheckedFiles, RunningCopies, copy_batch_files, copy_pending_files};
+pub(super) use holder::MediaHolder;
+pub(super) use pending::PendingFile;
+pub(super) use progress::probe_files;
 pub(crate) use replicas::{FileLocation, OpenUpload};
+pub(super) use tail::{TailFiles, abort_lost_uploads};
 
 use super::PartitionId;
+use crate::Service;
 
 /// A file, with all that a holder needs to store and verify it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct StoredFile {
-    partition: PartitionId,
+    pub(super) partition: PartitionId,
     name: MediaName,
     descriptor: FileDescriptor,
 }
@@ -45,4 +54,9 @@ impl PartitionId {
     fn to_directory(self) -> MediaDirectory {
         (self.cell, self.number)
     }
+}
+
+/// Returns whether the cluster may use the calls and formats that release 7 has added.
+fn has_release_7(service: &Service) -> bool {
+    service.host.get_slots().get_release() >= 7
 }

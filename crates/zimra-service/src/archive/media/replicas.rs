@@ -30,6 +30,8 @@ pub(crate) struct OpenUpload {
     file: StoredFile,
     placement: Placement,
     membership_number: u64,
+    /// The holder that the candidate may replace at any time, so that two other members need the file.
+    leaving_holder: Option<SatelliteId>,
 }
 
 fn create_quorum_error() -> Error {
@@ -50,10 +52,13 @@ impl OpenUpload {
     ) -> Option<Self> {
         let descriptor = state.media.find_upload(name)?;
         let partition = PartitionId::from_media_name(state.cell, name);
+        let membership = partition.get_membership(service, state);
         Some(Self {
             file: StoredFile { partition, name, descriptor },
             placement: partition.get_placement(service, state),
-            membership_number: partition.get_membership(service, state).number,
+            membership_number: membership.number,
+            leaving_holder: (membership.candidate)
+                .map(|candidate| membership.holders[usize::from(candidate.holder_index)]),
         })
     }
 
@@ -120,7 +125,7 @@ impl OpenUpload {
         service: &Service,
         content: Option<FileBytes>,
     ) -> Result<CompleteUpload, Error> {
-        let Self { file, placement, membership_number } = *self;
+        let Self { file, placement, membership_number, leaving_holder } = *self;
         let reply_times = placement.list_members().map(|member| {
             let worker = file.partition.locate_worker(service, member);
             estimate_reply_time(service, service.address, worker)
@@ -129,7 +134,9 @@ impl OpenUpload {
         let mut replies = self.call_members(service, CompleteFile { file, placement, content });
         let (mut copies, mut error) = (Vec::new(), create_quorum_error());
         let mut refusal_count = 0;
-        while !is_quorum(service, placement, &copies) {
+        while !is_quorum(service, placement, &copies)
+            || copies.iter().filter(|&&member| Some(member) != leaving_holder).count() < 2
+        {
             let Some((member, reply)) = replies.next().await else {
                 return Err(error);
             };

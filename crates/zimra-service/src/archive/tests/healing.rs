@@ -11,9 +11,9 @@ use crate::archive::obsolete_copies::drop_obsolete_copies;
 use crate::archive::reconciliation::register_copy;
 
 /// An audit interval to detect an outage, one for the timeout, and a copy.
-const HEALING_TIME: Duration = Duration::from_secs(110);
+pub(super) const HEALING_TIME: Duration = Duration::from_secs(110);
 /// The interval of a satellite's checks of its copies, and two ticks of its monitor.
-const DROP_TIME: Duration = Duration::from_secs(90);
+pub(super) const DROP_TIME: Duration = Duration::from_secs(90);
 
 fn create_cluster_on_hosts(host_count: usize) -> TestCluster {
     TestCluster::with_config(|config| {
@@ -23,7 +23,7 @@ fn create_cluster_on_hosts(host_count: usize) -> TestCluster {
 }
 
 impl Chat<'_> {
-    fn get_id(&self) -> PartitionId {
+    pub(super) fn get_id(&self) -> PartitionId {
         PartitionId { cell: self.user.key.cell, number: 0 }
     }
 
@@ -31,7 +31,7 @@ impl Chat<'_> {
         self.cluster.get_access_service().schedule.get_constellation().list_satellites().collect()
     }
 
-    fn get_holders(&self) -> [SatelliteId; 3] {
+    pub(super) fn get_holders(&self) -> [SatelliteId; 3] {
         let (service, cell) = (self.cluster.get_access_service(), self.user.key.cell);
         self.get_id().get_membership(&service, &self.cluster.get_state(cell)).holders
     }
@@ -40,19 +40,19 @@ impl Chat<'_> {
         self.cluster.get_archive_store(satellite).lock_entries().clone()
     }
 
-    fn list_copies(&self) -> BTreeSet<SatelliteId> {
+    pub(super) fn list_copies(&self) -> BTreeSet<SatelliteId> {
         self.list_satellites().into_iter().filter(|&it| !self.copy_entries(it).is_empty()).collect()
     }
 
     /// Starts every satellite's monitor, as in a real cluster.
-    fn start_monitors(&self) {
+    pub(super) fn start_monitors(&self) {
         for satellite in self.list_satellites() {
             self.cluster.get_service(satellite).start_background_work();
         }
     }
 
     /// Cuts `satellites` off, and gives the lease to another one.
-    fn cut_off(&self, satellites: &[SatelliteId]) {
+    pub(super) fn cut_off(&self, satellites: &[SatelliteId]) {
         let cell = self.user.key.cell;
         satellites.iter().for_each(|&it| self.cluster.set_reachable(it, false));
         while !self.cluster.is_reachable(self.cluster.get_holder(cell).address.satellite) {
@@ -60,7 +60,7 @@ impl Chat<'_> {
         }
     }
 
-    fn destroy_satellites(&self, satellites: &[SatelliteId]) {
+    pub(super) fn destroy_satellites(&self, satellites: &[SatelliteId]) {
         self.cut_off(satellites);
         satellites.iter().for_each(|&it| self.cluster.get_archive_store(it).lock_entries().clear());
     }
@@ -72,7 +72,7 @@ impl Chat<'_> {
 
     /// Asserts that only the recorded holders have a copy, in three planes and on `host_count` hosts.
     #[track_caller]
-    fn assert_healed(&self, host_count: usize) {
+    pub(super) fn assert_healed(&self, host_count: usize) {
         let (holders, schedule) = (self.get_holders(), &self.cluster.get_access_service().schedule);
         assert_eq!(self.list_copies(), BTreeSet::from(holders));
         Chat { holders, ..*self }.assert_three_equal_copies();
@@ -95,7 +95,7 @@ impl Chat<'_> {
     }
 }
 
-fn start_chat<'a>(cluster: &'a TestCluster, texts: &[&str]) -> Chat<'a> {
+pub(super) fn start_chat<'a>(cluster: &'a TestCluster, texts: &[&str]) -> Chat<'a> {
     let chat = Chat::new(cluster);
     chat.start_monitors();
     chat.archive_texts(texts);

@@ -8,25 +8,25 @@ use super::*;
 use crate::media::tests::{build_upload, generate_content, list_file_holders};
 
 /// Longer than an inspection of a slow cluster, and than two ticks of the monitor.
-const CHECK_TIME: Duration = Duration::from_secs(45);
+pub(super) const CHECK_TIME: Duration = Duration::from_secs(45);
 
 impl Chat<'_> {
-    fn upload_file(&self, seed: u8) -> (MediaId, Bytes) {
+    pub(super) fn upload_file(&self, seed: u8) -> (MediaId, Bytes) {
         let content = generate_content(seed, 5000);
         (self.user.upload_file(MediaPurpose::Post, &content), content)
     }
 
-    fn count_files(&self, satellite: SatelliteId) -> usize {
+    pub(super) fn count_files(&self, satellite: SatelliteId) -> usize {
         let store = self.cluster.get_archive_store(satellite);
         store.lock_entries().keys().filter(|key| key[1] == b'F').count()
     }
 
-    fn remove_files(&self, index: usize) {
+    pub(super) fn remove_files(&self, index: usize) {
         self.edit_store(index, |entries| entries.retain(|key, _| key[1] != b'F'));
     }
 
     /// Restarts a holder, and returns as soon as it reports a confirmed store.
-    fn restart_and_confirm(&self, index: usize) {
+    pub(super) fn restart_and_confirm(&self, index: usize) {
         self.cluster.restart_satellite(self.holders[index]);
         for _ in 0..1000 {
             self.cluster.advance_time(Duration::from_millis(1));

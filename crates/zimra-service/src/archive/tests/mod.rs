@@ -1,6 +1,7 @@
 //! The archive as users see it, through sends, deletions and history pages.
 
 mod capacity;
+mod file_healing;
 mod healing;
 mod inspections;
 mod lost_records;
