@@ -84,7 +84,7 @@ pub struct CellState {
     /// The messages that can still be edited.
     pub edit_windows: messaging::EditWindows,
     /// The ranges of expiring files that later uploads may extend.
-    pub(crate) open_expiry_ranges: crate::media_expiries::OpenRanges,
+    pub open_expiry_ranges: crate::media_expiries::OpenRanges,
 }
 
 // Sections are numbered in this order, so a new one must come last.
