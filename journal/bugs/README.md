@@ -346,6 +346,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A refused request had stored its write](refused-but-stored.md)
 - [The repeat of a refused deletion got 204](refused-deletion-got-204.md)
 - [A repeat shared a private read position](repeat-shared-a-private-position.md)
+- [After a restore, a write that a suspension had refused was applied](restore-forgot-suspension-refusals.md)
+- [A revoked token's interrupted write got `outcome_unknown`](revoked-token-left-outcome-unknown.md)
 - [A repeat had another result](unrecognized-repeats.md)
 - [A refused write gave up after half of its retry period](write-gave-up-early.md)
 

@@ -90,7 +90,18 @@ impl IdCipher {
 
     /// Returns the id that an account had before any restore, as the secret input of stored hashes.
     pub fn encrypt_original_account(&self, account: AccountKey) -> AccountId {
-        AccountId(self.apply_generation(ACCOUNT_TAG, self.encrypt_account(account).0))
+        AccountId(self.to_original_id(self.encrypt_account(account).0))
+    }
+
+    /// Returns the value that any `id` but a session's had before any restore.
+    pub(crate) fn to_original_id(&self, id: [u8; 16]) -> [u8; 16] {
+        self.apply_generation(ACCOUNT_TAG, id)
+    }
+
+    /// Like [`Self::to_original_id`], for a session.
+    pub(crate) fn to_original_session(&self, id: SessionId) -> SessionId {
+        let Some(SessionKey { account, number }) = self.decrypt_session(id) else { return id };
+        SessionId(self.encrypt(SESSION_TAG, account, number.into()))
     }
 
     /// Returns a secret of an account that no id reveals and no restore changes.

@@ -20,7 +20,7 @@ use zimra_social::{Command, Outcome, TypedRequest};
 
 use crate::handoff_flush::HandoffTimes;
 use crate::reachability::UnreachableCells;
-use crate::writes::RunningWrites;
+use crate::writes::{ProofLimits, RunningWrites};
 use crate::{CallOptions, CellCall, CellReply, Host, WorkerCall, WorkerReply};
 use crate::{accounts, archive, clock, messaging, outbox, publishing};
 
@@ -80,6 +80,7 @@ pub struct ServiceState {
     pub(crate) unreachable_cells: UnreachableCells,
     pub(crate) handoff_times: HandoffTimes,
     pub(crate) running_writes: RunningWrites,
+    pub(crate) proof_limits: ProofLimits,
     pub(crate) expiring_cells: crate::media::ExpiringCells,
     pub(crate) clock: clock::WorkerState,
     pub(crate) accounts: accounts::WorkerState,
@@ -119,6 +120,7 @@ impl Service {
             unreachable_cells: UnreachableCells::default(),
             handoff_times: HandoffTimes::default(),
             running_writes: RunningWrites::default(),
+            proof_limits: ProofLimits::default(),
             expiring_cells: crate::media::ExpiringCells::default(),
             clock: clock::WorkerState::default(),
             accounts: accounts::WorkerState::default(),

@@ -26,6 +26,7 @@ from .outage import OUTAGE_PROFILE, probe_outage
 from .push import probe_push
 from .recorder import Device
 from .refusals import probe_refusals
+from .repeats import probe_repeats
 from .starvation import inject_starved_faults
 from .upgrade import probe_upgrade
 from .visibility import probe_visibility
@@ -75,6 +76,9 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
         files = executor.submit(probe_files, ports, cluster.data_directory, workload.stop_event)
         push_arguments = ports, cluster.push_port, workload.stop_event
         push = executor.submit(probe_push, *push_arguments) if has_push else None
+        # A cluster that an earlier release has started needs `upgrade finalize` for these promises.
+        is_new = not arguments.old_binary
+        repeats = executor.submit(probe_repeats, ports, workload.stop_event) if is_new else None
         users, duration_s = workload.users, arguments.duration
         if (loop_count := arguments.starve) is None:
             workload.run_users(lambda: inject_faults(cluster, history, users, duration_s))
@@ -84,6 +88,7 @@ def record_history(cluster: Cluster, history: History, arguments: argparse.Names
             )
     violations += annotations.result() + refusals.result() + visibility.result() + files.result()
     violations += push.result() if push else []
+    violations += repeats.result() if repeats else []
     violations += moderation.result()
     workload.read_final_state(FEED_LAG_LIMIT_S)
     if not cluster.get_status()["metrics"]["archive_queries_total"]:

@@ -38,7 +38,7 @@ pub(crate) use deletion::{
 pub(crate) use lookups::{list_visible_accounts, take_search_token};
 use passwords::PasswordChange;
 use profiles::ProfileUpdate;
-use rate_limiter::RateLimiter;
+pub(crate) use rate_limiter::RateLimiter;
 pub(crate) use recovery_codes::issue_code;
 use recovery_codes::{CheckCode, CodeCreation, CommitRecovery, GetRecoveredHash};
 pub(crate) use sessions::list_sessions;

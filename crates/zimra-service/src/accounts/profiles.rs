@@ -135,6 +135,10 @@ impl<'a> WriteOperation<'a> for ProfileUpdate<'a> {
         Ok((Self { display_name, bio }, id))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        true
+    }
+
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Caller { service, account, .. } = caller;
         // An earlier version may have stored this very write.

@@ -38,6 +38,10 @@ impl<'a> WriteOperation<'a> for SettingsUpdate {
         ))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        true
+    }
+
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Caller { service, account, .. } = caller;
         let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);

@@ -70,6 +70,10 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         Ok((Self { membership, read_sequence }, (membership.conversation, record)))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        self.membership.conversation.get_home_cell() == self.membership.caller.cell
+    }
+
     fn apply_write(
         self,
         _: Caller<'a>,

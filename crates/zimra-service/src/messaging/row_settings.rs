@@ -25,6 +25,10 @@ impl<'a> WriteOperation<'a> for RowUpdate<'a> {
         Ok((Self(membership, is_hidden, muted_until), id))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        true
+    }
+
     async fn apply_write(self, _: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let Self(membership @ Membership { service, caller, conversation }, is_hidden, muted_until) =
             self;

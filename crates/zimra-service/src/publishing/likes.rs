@@ -37,6 +37,10 @@ impl<'a> WriteOperation<'a> for LikeUpdate {
         Ok((Self { post, is_liked }, identify_like(caller, post, is_liked)))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        true
+    }
+
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let (Caller { service, account, .. }, Self { post, is_liked }) = (caller, self);
         let read_post_and_like = async {

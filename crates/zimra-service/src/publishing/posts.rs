@@ -56,6 +56,10 @@ impl<'a> WriteOperation<'a> for PostCreation {
         Ok((Self { reply_to }, (StreamKey::Posts(caller.account), record)))
     }
 
+    fn is_proposed_directly(&self) -> bool {
+        self.reply_to.is_none()
+    }
+
     async fn apply_write(
         self,
         Caller { service, .. }: Caller<'a>,

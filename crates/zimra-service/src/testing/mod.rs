@@ -237,10 +237,13 @@ impl TestCluster {
         self.world.has_old_rules.set(has_old_rules);
     }
 
-    /// Restarts the access satellite and the holder of `cell` with another `iteration_count`.
-    pub(crate) fn change_hash_cost(&self, cell: CellId, iteration_count: u32) {
-        Arc::make_mut(&mut self.world.config.borrow_mut()).password_hash.iteration_count =
-            iteration_count;
+    /// Restarts the access satellite and the holder of `cell` with another configuration.
+    pub(crate) fn restart_with_config(
+        &self,
+        cell: CellId,
+        edit_config: impl FnOnce(&mut ClusterConfig),
+    ) {
+        edit_config(Arc::make_mut(&mut self.world.config.borrow_mut()));
         let successor = self.world.select_satellite();
         [SatelliteId(0), successor].into_iter().for_each(|it| self.restart_satellite(it));
         self.move_lease_to(cell, successor);

@@ -73,9 +73,8 @@ impl WriteId {
 
     /// Identifies a write that is safe to repeat and that no state refuses, by its whole request.
     pub(crate) fn from_request(caller: Caller<'_>) -> Self {
-        Self::new(caller, ResultKind::Successes, |key| {
-            (key, caller.request.operation.get_content())
-        })
+        let operation = caller.normalize_operation();
+        Self::new(caller, ResultKind::Successes, |key| (key, operation.get_content()))
     }
 
     /// Identifies a write whose key is refused with other `content` for the same `target` in `scope`.
@@ -182,6 +181,21 @@ impl FenceWrite {
         match &self.0 {
             Identity::Record(stream, _) => stream.get_home_cell(),
             Identity::Result(id) => id.get_owner().cell,
+        }
+    }
+
+    /// Returns whether the target, which this worker holds, may have accepted the write. It stores nothing.
+    pub(super) async fn is_stored(&self, service: &Service) -> Result<bool, Error> {
+        match &self.0 {
+            Identity::Record(stream, record) => {
+                let probe = record.clone().into_record(Timestamp(0));
+                Ok(service.find_key(*stream, &probe).await?.0.is_some())
+            }
+            Identity::Result(id) => {
+                let is_recent =
+                    id.is_repeat(&*service.host.read_cell(self.get_cell())?) != Ok(false);
+                Ok(is_recent || service.has_success(id).await?)
+            }
         }
     }
 }

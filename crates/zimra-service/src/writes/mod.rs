@@ -1,5 +1,6 @@
 //! The path of every write of a session: [`execute_write`] runs a [`WriteOperation`].
 
+mod closed_sessions;
 mod identity;
 mod results;
 mod running_writes;
@@ -7,9 +8,11 @@ mod suspension;
 #[cfg(test)]
 mod tests;
 
-use zimra_protocol::api::{Request, Response};
-use zimra_protocol::{AccountKey, Error, IdempotencyKey, SessionKey};
+use zimra_protocol::api::{Operation, Request, Response};
+use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, SessionKey};
+use zimra_social::Rules;
 
+pub(crate) use closed_sessions::ProofLimits;
 pub(crate) use identity::{FenceWrite, KeyScope, NewRecord, WriteId, fence_write};
 pub(crate) use running_writes::RunningWrites;
 
@@ -33,6 +36,15 @@ impl<'a> Caller<'a> {
         let key = request.idempotency_key.as_ref();
         Ok(Self { service, request, account, session_number: number, key })
     }
+
+    /// Returns the operation whose content names a new stored result. Holders of 0.6.0 look for the
+    /// ids as they are sent, which a restore changes.
+    fn normalize_operation(self) -> Operation {
+        match self.service.has_rules(self.account.cell, Rules::V0_7) {
+            true => self.request.operation.to_original_ids(&self.service.shared.cipher),
+            false => self.request.operation.clone(),
+        }
+    }
 }
 
 /// One kind of write. Any copy of its request can run at any time, also beside another.
@@ -48,6 +60,12 @@ pub(crate) trait WriteOperation<'a>: Sized {
         caller: Caller<'a>,
         input: Self::Input,
     ) -> Result<(Self, Self::Identity), Error>;
+
+    /// Returns whether only this handler's own proposal to the caller's cell can store the write, so that
+    /// no copy of it outlives the lease in a call.
+    fn is_proposed_directly(&self) -> bool {
+        false
+    }
 
     /// Commits the write under `identity`, and returns the reply. The error of a step after the commit
     /// must pass through [`Error::into_unknown_outcome`].
@@ -70,9 +88,17 @@ pub(crate) async fn execute_write<'a, W: WriteOperation<'a>>(
         let build_fence = move || W::prepare_write(caller, input).map(|(_, id)| id.into());
         Box::pin(suspension::check_suspension(caller, &build_fence)).await?;
     }
+    if let Err(error) = admit_write(caller) {
+        let direct_write = (error.code == ErrorCode::Unauthenticated)
+            .then(|| W::prepare_write(caller, input).ok().filter(|it| it.0.is_proposed_directly()));
+        let Some(fence) = direct_write.flatten().map(|(_, id)| id.into()) else {
+            return Err(error);
+        };
+        let is_final = Box::pin(closed_sessions::is_never_stored(caller, fence)).await;
+        return Err(Error { is_final, ..error });
+    }
     let _running_write =
         caller.key.map(|key| service.running_writes.begin_write(caller.account, key));
-    admit_write(caller)?;
     // The block ends before the await, which keeps the future of a send small.
     let result = {
         let (write, identity) = W::prepare_write(caller, input).map_err(Error::into_final)?;

@@ -1,4 +1,4 @@
-//! [`RunningWrites`]: the writes that have passed the check for a suspension, and may yet commit.
+//! [`RunningWrites`]: the writes that have passed their admission, and may yet commit.
 
 use std::cell::RefCell;
 

@@ -7,6 +7,7 @@
 //! That first copy may also still be in flight. So the refusal is final only once no handler of the
 //! write is running, and once each cell that a call of it may yet reach has stored the refusal too.
 
+use futures::future::try_join_all;
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey};
 use zimra_social::accounts::{AccountLimit, RequireUnsuspended};
@@ -29,25 +30,33 @@ pub(super) fn has_suspension(service: &Service, account: AccountKey) -> bool {
 /// Returns `Suspended` if the caller is suspended, or was so for an earlier copy of its write `request`.
 /// The admission that follows reports any other fault of the token.
 pub(super) async fn check_suspension(
-    Caller { service, request, account, key, .. }: Caller<'_>,
+    caller @ Caller { service, request, account, key, .. }: Caller<'_>,
     build_fence: &dyn Fn() -> Result<FenceWrite, Error>,
 ) -> Result<(), Error> {
     let Some(key) = key else { return Ok(()) };
     let find_error = || authenticate_request(service, request).err().map(|error| error.code);
-    let content: [u8; 16] = hash_value(&request.operation.get_content());
     let (location, now) = ((account, ResultKind::Suspensions), service.host.get_time().wall);
-    let mut query = ResultQuery::new(location, account, key, &(key, content), now);
+    // Earlier rules stored the ids as they were sent. The forms differ only after a restore.
+    let original = request.operation.to_original_ids(&service.shared.cipher);
+    let mut contents: Vec<[u8; 16]> = Vec::from_iter(
+        [&caller.normalize_operation(), &original, &request.operation]
+            .map(|it| hash_value(&it.get_content())),
+    );
+    contents.dedup();
+    let mut queries = Vec::from_iter(
+        contents.iter().map(|it| ResultQuery::new(location, account, key, &(key, it), now)),
+    );
     if find_error().is_none() {
-        let stream = query.get_stream();
+        let stream = queries[0].get_stream();
         let count_refusals =
             || service.host.read_cell(account.cell).map(|it| it.streams.get_last_sequence(stream));
         // Another copy can be refused while the search waits for the archive.
         let mut searched_count = 0;
         while searched_count < count_refusals()? {
             searched_count = count_refusals()?;
-            service.search_result(&mut query).await?;
+            try_join_all(queries.iter_mut().map(|it| service.search_result(it))).await?;
         }
-        if let Some(result) = query.get_search_result()
+        if let Some(result) = queries.iter().find_map(ResultQuery::get_search_result)
             && confirm_refusal(service, account, key, build_fence()).await?
         {
             // The field tells this refusal, which is final, from that of a suspension that lasts.
@@ -59,7 +68,8 @@ pub(super) async fn check_suspension(
     while find_error() == Some(ErrorCode::Suspended) {
         take_account_token(service, account, AccountLimit::Writes)?;
         let command = RequireUnsuspended(account.index);
-        let result = service.propose_with_query(account.cell, Some(query.clone()), command).await;
+        let result =
+            service.propose_with_query(account.cell, Some(queries[0].clone()), command).await;
         result.map_err(|it| if it.code == ErrorCode::Suspended { it.code.into() } else { it })?;
     }
     Ok(())

@@ -30,7 +30,7 @@ type Restart = fn(TestUser<'_>) -> TestUser<'_>;
 const RESTARTS: [Restart; 2] = [
     |user| sign_in(user.cluster, PASSWORD).unwrap(),
     |user| {
-        user.cluster.change_hash_cost(user.key.cell, 2);
+        user.cluster.restart_with_config(user.key.cell, |it| it.password_hash.iteration_count = 2);
         user
     },
 ];
@@ -122,7 +122,7 @@ fn recovery_can_be_repeated_after_a_change_of_the_hash_cost() {
     let code = create_code(user, PASSWORD).unwrap();
     let request = build_recovery(code);
     let recovery = send_recovery(&cluster, &request);
-    cluster.change_hash_cost(user.key.cell, 2);
+    cluster.restart_with_config(user.key.cell, |it| it.password_hash.iteration_count = 2);
     assert_eq!(send_recovery(&cluster, &request), Ok(recovery.unwrap()));
 
     let (handle, password) = ("amara".into(), Password("other password".into()));

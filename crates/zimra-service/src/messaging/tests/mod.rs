@@ -6,6 +6,7 @@ mod backlog_limits;
 mod busy_streams;
 mod capacity;
 mod clock_steps;
+mod closed_sessions;
 mod deleted_members;
 mod deletions;
 mod events;

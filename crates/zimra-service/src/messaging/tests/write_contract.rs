@@ -7,10 +7,11 @@ use zimra_protocol::api::{
     AccountRequest, Operation, PageQuery, Password, PositionUpdate, Role, SendOptions,
 };
 use zimra_protocol::moderation::{ReportReason, Target};
-use zimra_protocol::{AccountId, PostId, Timestamp};
+use zimra_protocol::{AccountId, IdCipher, PostId, PostKey, Timestamp};
 
+use super::repeats::set_suspended;
 use super::*;
-use crate::testing::user::{PASSWORD, build_sign_in};
+use crate::testing::user::{PASSWORD, build_sign_in, generate_key};
 
 /// These need no session or end with their own, so `accounts::tests` and `push` test their repeats.
 const SESSION_WRITES: [&str; 5] =
@@ -365,5 +366,69 @@ fn send_with_a_read_sequence_keeps_its_result_across_the_finalization_of_an_upgr
     for _ in 0..2 {
         requests.iter().for_each(|(request, expected)| assert_eq!(execute(request), *expected));
         cluster.advance_time(Duration::from_secs(300));
+    }
+}
+
+const RESTORE_GENERATION: u64 = zimra_protocol::STRICT_GENERATION_FLAG | 1_790_000_000;
+
+/// Restores with the next generation, and returns the ids that clients then load.
+fn restore_cell(user: TestUser) -> IdCipher {
+    user.cluster
+        .restart_with_config(user.key.cell, |it| it.restore_generation += RESTORE_GENERATION);
+    user.cluster.get_access_service().get_cipher().clone()
+}
+
+#[test]
+fn results_around_a_suspension_survive_a_restore() {
+    let cluster = create_cluster();
+    let [user, peer] = ["amara", "bashir"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    user.execute(build_post("text", None)).unwrap();
+    let keys = [generate_key(), generate_key()];
+    let execute_write = |cipher: &IdCipher, index: usize| {
+        let post_id = cipher.encrypt_post(PostKey { author: user.key, sequence: 1 });
+        let writes = [
+            PostRequest::DeletePost { post_id },
+            build_block(cipher.encrypt_account(peer.key), true),
+        ];
+        let request = user.build_request(writes[index].clone());
+        let request = Request { idempotency_key: Some(keys[index].clone()), ..request };
+        cluster.execute_request(&request).err().map(|error| error.code)
+    };
+    let cipher = cluster.get_access_service().get_cipher().clone();
+    assert_eq!(execute_write(&cipher, 0), None);
+    set_suspended(user, true);
+    assert_eq!([0, 1].map(|it| execute_write(&cipher, it)), [Some(ErrorCode::Suspended); 2]);
+    set_suspended(user, false);
+    let cipher = restore_cell(user);
+    assert_eq!([0, 1].map(|it| execute_write(&cipher, it)), [None, Some(ErrorCode::Suspended)]);
+}
+
+#[test]
+fn refusal_that_a_restored_cluster_stored_before_the_finalization_stays() {
+    let cluster = create_cluster_with(|config| config.restore_generation = RESTORE_GENERATION);
+    cluster.set_release(6);
+    let [user, peer] = ["amara", "bashir"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let request = user.build_request(build_block(peer.id, true));
+    for is_suspended in [true, false] {
+        set_suspended(user, is_suspended);
+        assert_eq!(cluster.execute_request(&request).unwrap_err().code, ErrorCode::Suspended);
+        cluster.set_release(7);
+        cluster.advance_time(Duration::from_secs(60));
+    }
+}
+
+#[test]
+fn no_restore_changes_the_content_of_a_write() {
+    for build_case in CASES {
+        let build_write = |generation| {
+            let cluster = create_cluster_with(|config| config.restore_generation = generation);
+            let write = build_case(&create_fixture(&cluster)).write;
+            write.to_original_ids(cluster.get_access_service().get_cipher())
+        };
+        // Groups and invitations derive from keys, and each thread generates the same.
+        let [original, restored] = [0, RESTORE_GENERATION].map(|generation| {
+            std::thread::scope(|scope| scope.spawn(|| build_write(generation)).join().unwrap())
+        });
+        assert_eq!(original, restored);
     }
 }
