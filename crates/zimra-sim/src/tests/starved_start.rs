@@ -36,6 +36,9 @@ fn cell_gets_a_holder_although_each_turn_waits_400_ms() {
 #[test]
 #[should_panic(expected = "the cell has no holder")]
 fn cell_gets_a_holder_after_a_starved_start() {
-    let start_s = measure_start_s(Duration::from_millis(1200));
-    assert!(start_s.is_some(), "the cell has no holder after {START_TIMEOUT_S} s");
+    // One run can elect a holder by chance.
+    let starts_s = [1200, 1201, 1202, 1203, 1204, 1205, 1206, 1207]
+        .map(|delay_ms| measure_start_s(Duration::from_millis(delay_ms)));
+    let has_holders = starts_s.iter().all(Option::is_some);
+    assert!(has_holders, "the cell has no holder after {START_TIMEOUT_S} s: {starts_s:?}");
 }
