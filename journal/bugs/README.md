@@ -154,16 +154,30 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Feeds and posts
 
+- [A block dropped the notifications of other accounts' likes](block-dropped-other-notifications.md)
+- [One crash made a post's counts disappear](crash-hid-counts.md)
+- [A deleted account's likes left the counts late](deleted-likes-left-late.md)
+- [A failover skipped a round of notifications](failover-skipped-a-round.md)
 - [Late turns starved the delivery of acknowledged posts](fan-out-starved-by-late-turns.md)
 - [Feed loads were shed while their batch was unused](feed-loads-shed-despite-quota.md)
 - [A follow counted deleted posts among its 20](follow-counted-deleted-posts.md)
+- [After a follow, a feed kept a post's old counts](follow-kept-old-counts.md)
+- [After many changes, a new holder kept old counts](handoff-revived-old-counts.md)
+- [The last posts of a hidden account stayed readable](hidden-posts-stayed-cached.md)
 - [A late acknowledgement showed a deleted post again](late-acknowledgement-showed-a-deleted-post.md)
 - [The late notice of an ended block undid a later follow](late-unblock-ended-a-follow.md)
+- [An `@` after a letter that is not ASCII was a mention](mention-within-a-word.md)
+- [A few accounts that mentioned others stopped all likes between two cells](mentions-starved-likes.md)
+- [A burst of posts lost mentions](mentions-were-dropped.md)
 - [Names went backward, and a hidden account's posts returned](names-went-backward.md)
+- [Omitted notifications returned during an outage](omitted-notifications-returned.md)
+- [One account counted as several actors](one-reposter-counted-as-many.md)
+- [After an outage of its cell, a feed kept old counts](outage-lost-count-notice.md)
 - [Post bodies delayed feeds](post-bodies-delayed-notices.md)
 - [A sparse feed showed one post on two pages](post-on-two-pages.md)
 - [A read waited for follows that began after it](read-waited-for-later-follows.md)
 - [One removal in 500 million was not reported](removal-digest-collided.md)
+- [A removed reply stayed in the notifications](removed-reply-stayed-in-notifications.md)
 - [`removed_post_ids` missed the entries that a second follow replaced](replaced-entries-were-not-reported.md)
 - [A sparse feed lacked live posts, and had others that it never held](sparse-feed-had-wrong-posts.md)
 - [A thread did not show its post while a reply was unreachable](thread-waited-for-its-replies.md)

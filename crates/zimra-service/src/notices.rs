@@ -81,7 +81,7 @@ impl EnvelopeHandler for NoticeDispatcher {
                     Some(attachment)
                 }
                 Some(Attachment::Publishing(attachment)) => {
-                    publishing::accept_attachment(service, attachment, destinations);
+                    publishing::accept_attachment(service, notice, attachment, destinations);
                     None
                 }
                 Some(Attachment::Shared) => records,

@@ -34,8 +34,8 @@ pub enum Topic {
 
 impl Topic {
     /// Returns whether an unsettled entry has a cost besides its repetition after a failover. Other
-    /// cells must remember such a deletion, the retry of such a reply searches an archive, and the next
-    /// batch of activity waits for such a batch.
+    /// cells must remember such a deletion, the retry of such a reply searches an archive, the next
+    /// batch of activity waits for such a batch, and such counts stay in their cell.
     pub fn is_settlement_awaited(self) -> bool {
         matches!(
             self,
@@ -44,6 +44,7 @@ impl Topic {
                     publishing::Topic::Reply(_)
                         | publishing::Topic::DeletedReply(_)
                         | publishing::Topic::Activity { .. }
+                        | publishing::Topic::Counts { .. }
                 )
         )
     }

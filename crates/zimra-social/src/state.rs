@@ -85,6 +85,8 @@ pub struct CellState {
     pub edit_windows: messaging::EditWindows,
     /// The ranges of expiring files that later uploads may extend.
     pub open_expiry_ranges: crate::media_expiries::OpenRanges,
+    /// By account index, the notifications that pages have omitted.
+    pub omitted_notifications: Table<u32, engagement::Omissions>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -176,6 +178,7 @@ checkpoint_fields!(CellState {
     messaging.adders,
     open_expiry_ranges,
     streams.under_replicated_completions,
+    omitted_notifications,
 });
 
 impl CellState {
@@ -212,6 +215,7 @@ impl CellState {
             lost_batch_starts: Table::default(),
             edit_windows: Default::default(),
             open_expiry_ranges: Table::default(),
+            omitted_notifications: Table::default(),
         }
     }
 

@@ -183,7 +183,7 @@ pub(crate) fn check_backlog(
 }
 
 /// A cell with an unconfirmed member counts as unreachable, because no retry probes it with a held notice.
-fn is_unreachable(
+pub(crate) fn is_unreachable(
     service: &Service,
     cell: CellId,
     class: DeliveryClass,
@@ -201,7 +201,7 @@ fn is_unreachable(
             })
 }
 
-fn create_overloaded_error() -> Error {
+pub(crate) fn create_overloaded_error() -> Error {
     Error::new(ErrorCode::Overloaded, "earlier changes have yet to reach other cells")
         .with_retry_after(RETRY_DELAY)
 }

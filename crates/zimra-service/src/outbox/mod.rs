@@ -33,7 +33,7 @@ use zimra_social::outbox::DeliveryClass;
 pub(crate) use age::get_backlog_age;
 pub(crate) use capacity::{
     admit_deletion, check_annotation_capacity, check_backlog, check_change_capacity,
-    check_spare_capacity, check_wait,
+    check_spare_capacity, check_wait, create_overloaded_error, is_unreachable,
 };
 pub(crate) use envelope::{Attachment, Envelope, EnvelopeHandler, RecordAttachment, Urgency};
 pub(crate) use pump::handle_new_entries;

@@ -2,7 +2,7 @@
 //!
 //! Safety argument: only the counts of a [`PostVersion`] change, and a lookup names the revision
 //! that the reader's cell has committed. So nothing else can be stale, and no change invalidates an entry.
-//! A reader gets the counts that its cell has in its [`ShownCounts`].
+//! A reader gets the counts that its cell has committed, and only a copy that its [`Coverage`] trusts.
 //!
 //! Bodies are appended to a log of segments, and the oldest segment is evicted when the cache is
 //! full or the segment expires. A hit in a segment near eviction appends the body again.
@@ -18,19 +18,19 @@ use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::{self, Encoded};
-use zimra_protocol::{MemoryPart, PostKey, SatelliteId};
-use zimra_social::engagement::ShownCounts;
-use zimra_social::prefetch_value;
+use zimra_protocol::{CellId, MemoryPart, PostKey, SatelliteId};
 use zimra_social::publishing::PostVersion;
+use zimra_social::{CellState, prefetch_value};
 
 use super::cache_budget::CacheBudget;
+use super::cache_coverage::{Coverage, Epochs};
 use super::page_bodies::{PageBodies, SealedSegments, Span};
 use super::shown_counts::get_creation_time_s;
 use crate::post_bodies::Bodies;
 
 const SEGMENT_BYTES: usize = 256 * 1024;
 /// The memory of one post's index entry and key, which counts toward its segment's size.
-const ENTRY_OVERHEAD_BYTES: usize = 80;
+const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// The index is split so that growing it rehashes a small part at a time.
 const SHARD_COUNT: usize = 64;
 /// In calls of [`PostCache::advance_clock`].
@@ -49,6 +49,17 @@ struct Location {
     counts_version: u32,
     /// It is 0 until a lookup needs it.
     created_at_s: u32,
+    epochs: Epochs,
+}
+
+impl Location {
+    /// Returns whether the cell of `state`, which needs the `minimum`, knows every change of the post's counts.
+    #[inline]
+    fn is_covered(&self, minimum: Epochs, state: &CellState) -> bool {
+        self.epochs.reaches(minimum)
+            || state.shown_counts.has_entry(self.post)
+            || state.uncached_counts.find_counts(self.post).is_some_and(|it| it.version > 0)
+    }
 }
 
 struct Segment {
@@ -72,6 +83,7 @@ pub(super) struct PostCache {
     tick: u32,
     /// The posts that were cached in this tick although their archived counts were unreadable.
     incomplete_posts: FxHashSet<PostKey>,
+    pub(super) coverage: Coverage,
 }
 
 impl PostCache {
@@ -92,6 +104,7 @@ impl PostCache {
             budget,
             tick: 0,
             incomplete_posts: FxHashSet::default(),
+            coverage: Coverage::default(),
         }
     }
 
@@ -109,14 +122,15 @@ impl PostCache {
         Some(Encoded::from_bytes(body))
     }
 
-    /// Returns a post for a reader whose cell has `shown`, with that cell's counts if it has any.
+    /// Returns a post for a reader in the cell of `state`, with that cell's counts if it has any.
     pub(super) fn get_shown_post(
         &mut self,
         version: PostVersion,
-        shown: &ShownCounts,
+        state: &CellState,
     ) -> Option<Encoded<Post>> {
-        let counts = self.find_shown_counts(version, shown)?;
+        let counts = self.find_shown_counts(version, state)?;
         self.update_counts(version.post, counts);
+        self.find_location(version)?.epochs.used = self.coverage.epoch;
         let body = self.get_post(version)?;
         // Later counts would need a commit, and the next notice brings them.
         let has_later = counts.version > 0
@@ -124,14 +138,17 @@ impl PostCache {
         if has_later { counts.replace_in_body(body.as_bytes()) } else { Some(body) }
     }
 
-    /// Returns `None` if `version` is missing, or if its counts may be earlier than evicted ones of `shown`.
+    /// Returns `None` if `version` is missing, or if the cell of `state` may lack later counts than it has.
     pub(super) fn find_shown_counts(
         &mut self,
         version: PostVersion,
-        shown: &ShownCounts,
+        state: &CellState,
     ) -> Option<PostCounts> {
-        self.find_location(version)?;
-        shown.find_counts(version.post, || self.find_creation_time_s(version.post).unwrap_or(0))
+        let minimum = self.coverage.get_minimum(state.cell);
+        self.find_location(version).filter(|it| it.is_covered(minimum, state))?;
+        state
+            .shown_counts
+            .find_counts(version.post, || self.find_creation_time_s(version.post).unwrap_or(0))
     }
 
     /// Returns the creation time of any cached revision of `post`.
@@ -153,21 +170,24 @@ impl PostCache {
         }
     }
 
-    pub(super) fn contains_posts(&mut self, versions: &[PostVersion], shown: &ShownCounts) -> bool {
+    pub(super) fn contains_posts(&mut self, versions: &[PostVersion], state: &CellState) -> bool {
         self.prefetch_locations(versions);
-        versions.iter().all(|&version| self.find_shown_counts(version, shown).is_some())
+        versions.iter().all(|&version| self.find_shown_counts(version, state).is_some())
     }
 
-    /// Returns the posts of `versions`, or `None` if any is missing or has other counts than in `shown`.
+    /// Returns the posts of `versions`, or `None` if any is missing or has other counts than the cell of `state`.
     pub(super) fn get_page(
         &mut self,
         versions: &[PostVersion],
-        shown: &ShownCounts,
+        state: &CellState,
     ) -> Option<PageBodies> {
         self.prefetch_locations(versions);
         let (mut spans, mut is_any_near_eviction) = (Vec::with_capacity(versions.len()), false);
+        let (shown, epoch) = (&state.shown_counts, self.coverage.epoch);
+        let minimum = self.coverage.get_minimum(state.cell);
         for &version in versions {
-            let location = *self.find_location(version)?;
+            let location =
+                *self.find_location(version).filter(|it| it.is_covered(minimum, state))?;
             let get_created_at_s = || match location.created_at_s {
                 0 => self.find_creation_time_s(version.post).unwrap_or(0),
                 time_s => time_s,
@@ -175,6 +195,9 @@ impl PostCache {
             if shown.find_counts(version.post, get_created_at_s)?.version != location.counts_version
             {
                 return None;
+            }
+            if location.epochs.used != epoch {
+                self.find_location(version)?.epochs.used = epoch;
             }
             is_any_near_eviction |= self.is_near_eviction(&location);
             spans.push(self.get_span(&location));
@@ -204,6 +227,14 @@ impl PostCache {
                 self.append_body(version, updated.as_ref().map_or(body, Encoded::as_bytes));
             }
         }
+        let epoch = self.coverage.epoch;
+        self.find_any_revision(version.post).into_iter().for_each(|it| it.epochs.used = epoch);
+    }
+
+    /// Records that another holder has sent the cached `post`.
+    pub(super) fn mark_warmed(&mut self, post: PostKey) {
+        let epoch = self.coverage.epoch;
+        self.find_any_revision(post).into_iter().for_each(|it| it.epochs.warmed = epoch);
     }
 
     /// Gives a cached `post` these counts, unless it has later ones.
@@ -221,17 +252,18 @@ impl PostCache {
         self.incomplete_posts.insert(post);
     }
 
-    /// Adds a cached post to `bodies`, unless it is incomplete or was exported to `destination` in
-    /// the current tick.
+    /// Adds a cached post to `bodies`, unless it is incomplete, may be outdated for `cell`, or was exported
+    /// to `destination` in the current tick.
     pub(super) fn export_post(
         &mut self,
         version: PostVersion,
-        destination: SatelliteId,
+        (cell, destination): (CellId, SatelliteId),
         bodies: &mut Bodies,
     ) {
-        let export = (destination, self.tick as u16);
+        let (export, minimum) = ((destination, self.tick as u16), self.coverage.get_minimum(cell));
         if !self.incomplete_posts.contains(&version.post)
             && let Some(location) = self.find_location(version)
+            && location.epochs.reaches(minimum)
             && location.last_export.replace(export) != Some(export)
         {
             let location = *location;
@@ -239,14 +271,12 @@ impl PostCache {
         }
     }
 
-    /// Makes every body one tick older, and evicts the incomplete posts that still have no counts.
+    /// Makes every body one tick older, and evicts the incomplete posts.
     pub(super) fn advance_clock(&mut self) {
         self.tick += 1;
+        self.coverage.advance_clock();
         for post in mem::take(&mut self.incomplete_posts) {
-            if let Some(location) = self.find_any_revision(post).copied()
-                && location.counts_version == 0
-                && let Ok(entry) =
-                    self.get_shard(post).find_entry(hash_key(post), |it| it.post == post)
+            if let Ok(entry) = self.get_shard(post).find_entry(hash_key(post), |it| it.post == post)
             {
                 entry.remove();
             }
@@ -314,6 +344,7 @@ impl PostCache {
         if !has_room {
             self.open_segment();
         }
+        let epochs = self.find_any_revision(version.post).map(|it| it.epochs).unwrap_or_default();
         let index = self.segments.len() - 1;
         let segment = &mut self.segments[index];
         let location = Location {
@@ -325,6 +356,7 @@ impl PostCache {
             last_export: None,
             counts_version: PostCounts::from_body(body).map_or(0, |(_, it)| it.version),
             created_at_s: 0,
+            epochs,
         };
         self.open_bytes.extend_from_slice(body);
         segment.keys.push(version.post);
@@ -385,7 +417,7 @@ fn hash_location(location: &Location) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use zimra_protocol::{AccountKey, CellId};
+    use zimra_protocol::AccountKey;
 
     use super::*;
 
@@ -405,7 +437,7 @@ mod tests {
 
     fn get_page(cache: &mut PostCache, sequences: &[u32]) -> Option<PageBodies> {
         let versions = Vec::from_iter(sequences.iter().map(|&it| create_version(it, 0)));
-        cache.get_page(&versions, &ShownCounts::default())
+        cache.get_page(&versions, &CellState::from_cell(CellId(1)))
     }
 
     #[test]
@@ -470,7 +502,11 @@ mod tests {
         let (mut cache, mut bodies) = (create_cache(1), Bodies::default());
         cache.insert_post(create_version(1, 0), b"body");
         for destination in [7, 7, 8] {
-            cache.export_post(create_version(1, 0), SatelliteId(destination), &mut bodies);
+            cache.export_post(
+                create_version(1, 0),
+                (CellId(1), SatelliteId(destination)),
+                &mut bodies,
+            );
         }
         assert_eq!(bodies.iter().count(), 2);
     }

@@ -1,23 +1,22 @@
 //! Reads the counts of posts in their author's cell.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select, try_join};
-
+use futures::future::{Either, select, select_ok, try_join};
+use zimra_protocol::api::PostCounts;
 use zimra_protocol::{AccountKey, Error, PostKey};
 use zimra_social::CellState;
 use zimra_social::engagement::{
-    CompleteCounts, CountsUpdate, StoredCounts, build_counts_record, build_counts_update,
+    CompleteCounts, CountsUpdate, StoredCounts, build_counts_record, find_counts,
 };
 use zimra_social::publishing::BACKFILL_POST_COUNT;
 use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
 
 use crate::Service;
 
-/// A read returns its posts without archived counts after this time. Their search needs two archive
-/// holders, and the posts only one.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
+/// A read searches for archived counts twice, this far apart, and then returns its posts without them.
+/// A crash on their route can lose the first calls. The search needs two archive holders, and the posts only one.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Searches the archive for the evicted counts and reply list of the local `post`.
 pub(super) async fn search_counts(
@@ -42,16 +41,27 @@ pub(super) async fn read_archived_counts(
     post: PostKey,
     partial: StoredCounts,
 ) -> Option<StoredCounts> {
-    match select(pin!(search_counts(service, post)), service.sleep_for(SEARCH_TIMEOUT)).await {
-        Either::Left((Ok(search), _)) => Some(partial.add_changes(search.archived)),
+    let searches = [Duration::ZERO, SEARCH_INTERVAL].map(|delay| {
+        Box::pin(async move {
+            if !delay.is_zero() {
+                service.sleep_for(delay).await;
+            }
+            search_counts(service, post).await
+        })
+    });
+    match select(select_ok(searches), service.sleep_for(2 * SEARCH_INTERVAL)).await {
+        Either::Left((Ok((search, _)), _)) => Some(partial.add_changes(search.archived)),
         _ => None,
     }
 }
 
-/// Lists the counts that `state` has of the posts of `author` that a follow delivers.
+/// Lists the counts of the posts of `author` that a follow delivers. Archived ones have the `version` 0.
 pub(super) fn list_backfill_counts(state: &CellState, author: AccountKey) -> Vec<CountsUpdate> {
-    let sequences = (1..=state.publishing.get_head(author.index).sequence).rev();
-    let posts =
-        sequences.take(BACKFILL_POST_COUNT as usize).map(|sequence| PostKey { author, sequence });
-    posts.filter_map(|post| build_counts_update(state, post)).collect()
+    let head = state.publishing.get_head(author.index);
+    let updates = head.list_latest_posts(BACKFILL_POST_COUNT).filter_map(|sequence| {
+        let stored = find_counts(state, PostKey { author, sequence });
+        let counts = stored.map_or(Some(PostCounts::default()), StoredCounts::to_counts)?;
+        Some(CountsUpdate { sequence, counts, created_at_s: None })
+    });
+    updates.collect()
 }

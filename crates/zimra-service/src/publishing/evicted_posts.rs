@@ -251,14 +251,14 @@ async fn read_bodies<T>(
 ) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
     let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
     let counts_read = {
-        let shown = &service.host.read_cell(reader.cell)?.shown_counts;
+        let state = service.host.read_cell(reader.cell)?;
         for (index, &(_, version)) in candidates.iter().enumerate() {
-            bodies.push(service.publishing.cache.borrow_mut().get_shown_post(version, shown));
+            bodies.push(service.publishing.cache.borrow_mut().get_shown_post(version, &state));
             if bodies[index].is_none() {
                 misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
             }
         }
-        CountsRead::new(reader.cell, shown)
+        CountsRead::new(reader.cell, &state.shown_counts)
     };
     let scope = counts_read.get_fetch_scope();
     let fetches = misses.iter().map(|(&cell, (_, versions))| {

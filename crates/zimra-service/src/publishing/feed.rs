@@ -31,8 +31,7 @@ pub(crate) fn try_handle_request(service: &Service, request: &Request) -> Option
     if is_continued(&state, session.account, position, &page.entries) {
         return None;
     }
-    let items =
-        service.publishing.cache.borrow_mut().get_page(&page.entries.items, &state.shown_counts)?;
+    let items = service.publishing.cache.borrow_mut().get_page(&page.entries.items, &state)?;
     record_load(service, session.account);
     Some(CachedPage(build_page(service, session.account, page, items)))
 }
@@ -117,8 +116,8 @@ async fn load_page(
             let page = select_page(service, &state, reader, position, limit)?;
             let (mut cache, shown) = (service.publishing.cache.borrow_mut(), &state.shown_counts);
             let versions = &page.entries.items;
-            let cached = (permit.is_some() || cache.contains_posts(versions, shown)).then(|| {
-                Vec::from_iter(versions.iter().map(|&it| cache.get_shown_post(it, shown)))
+            let cached = (permit.is_some() || cache.contains_posts(versions, &state)).then(|| {
+                Vec::from_iter(versions.iter().map(|&it| cache.get_shown_post(it, &state)))
             });
             let is_continued = is_continued(&state, reader, position, &page.entries);
             (is_continued, page, CountsRead::new(reader.cell, shown), cached)

@@ -37,8 +37,11 @@ pub struct FetchedPost {
     pub(super) body: Option<Encoded<Post>>,
     /// The author's head. It lists a deletion that `body` reflects.
     pub(super) head: AuthorHead,
-    /// Whether `body` may lack counts, because their search in the archive has failed.
-    is_incomplete: bool,
+    /// Whether `body` may lack counts, because their search in the archive has failed. From release 7
+    /// on, such a body has counts of `version` 0, which [`CountsRead::commit_counts`] replaces.
+    ///
+    /// [`CountsRead::commit_counts`]: super::shown_counts::CountsRead::commit_counts
+    pub(super) is_incomplete: bool,
 }
 
 /// Reads the post of the called cell that a new reply answers.
@@ -138,6 +141,13 @@ pub(super) async fn read_local_posts(
         let body = &mut posts[index].body;
         *body = body.take().map(|it| counts.update_body(it.as_bytes()).unwrap_or(it));
     }
+    for post in posts.iter_mut().filter(|it| it.is_incomplete) {
+        if service.host.get_slots().get_release() >= 7
+            && let Some(body) = post.body.as_ref().and_then(|it| it.decode().ok())
+        {
+            post.body = Some(Encoded::new(&Post { counts: Some(PostCounts::default()), ..body }));
+        }
+    }
     // A post may have been deleted during the read.
     let heads = tombstones.iter().map(|&(_, author)| service.call_cell(cell, ReadHead(author)));
     for (&(index, _), head) in tombstones.iter().zip(try_join_all(heads).await?) {
@@ -173,11 +183,16 @@ fn merge_into_ranges(
 }
 
 pub(super) fn cache_fetched_posts(service: &Service, posts: &[FetchedPost]) {
-    let bodies =
-        posts.iter().filter_map(|post| Some((post.version, post.body.as_ref()?.as_bytes())));
+    let complete_posts = posts.iter().filter(|post| !post.is_incomplete);
+    let bodies = complete_posts.filter_map(|it| Some((it.version, it.body.as_ref()?.as_bytes())));
     cache_posts(service, bodies);
     for post in posts.iter().filter(|post| post.is_incomplete) {
-        service.publishing.cache.borrow_mut().mark_incomplete(post.version.post);
+        let remove_counts =
+            |it: &Encoded<Post>| PostCounts::default().replace_in_body(it.as_bytes());
+        if let Some(body) = post.body.as_ref().and_then(remove_counts) {
+            cache_posts(service, [(post.version, body.as_bytes())]);
+            service.publishing.cache.borrow_mut().mark_incomplete(post.version.post);
+        }
     }
 }
 

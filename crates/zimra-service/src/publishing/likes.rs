@@ -9,6 +9,7 @@ use zimra_social::engagement::{
 };
 use zimra_social::streams::{ResultKind, StreamKey};
 
+use super::activity_limits::admit_activity;
 use super::lists::read_newest_records;
 use super::posts::decrypt_post;
 use super::recent_posts::read_recent_posts;
@@ -54,6 +55,7 @@ impl<'a> WriteOperation<'a> for LikeUpdate {
         // Each of the four may take round trips to distant satellites.
         let ((post_time, mut lookup), query, opposite_query) =
             try_join3(read_post_and_like, search, opposite_search).await?;
+        admit_activity(service, account, post.author.cell)?;
         loop {
             let (was_liked, checked_sequence) = lookup;
             let (index, now) = (account.index, service.host.get_time().wall);

@@ -4,8 +4,10 @@
 //! posts arrive with their notices, a reader's first load fetches the rest, and a holder warms its
 //! successor's cache before a handoff.
 
+mod activity_limits;
 mod cache;
 mod cache_budget;
+mod cache_coverage;
 mod counts;
 mod engagement_tasks;
 mod evicted_posts;
@@ -26,10 +28,12 @@ mod recent_posts;
 mod relations;
 mod replies;
 mod reply_removal;
+mod rounds;
 mod shown_counts;
 #[cfg(test)]
 mod tests;
 mod warming;
+mod work_queue;
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -85,6 +89,7 @@ pub(crate) struct WorkerState {
     fetches: RefCell<FxHashMap<(PostVersion, FetchScope), SharedFetch>>,
     pending_follows: PendingFollows,
     confirmations: Confirmations,
+    activity_limits: activity_limits::ActivityLimits,
     handoffs: RefCell<Handoffs>,
     /// Keeps one warming batch in flight, so that a sweep cannot overflow the queue of a slow link.
     warming_lock: futures::lock::Mutex<()>,
@@ -117,6 +122,7 @@ impl WorkerState {
             fetches: RefCell::default(),
             pending_follows: PendingFollows::default(),
             confirmations: Confirmations::default(),
+            activity_limits: Default::default(),
             handoffs: RefCell::default(),
             warming_lock: Default::default(),
             tasks: RefCell::default(),
@@ -243,6 +249,8 @@ pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     warming::finish_handoff(service, cell);
     pending::stop_tasks(service, cell);
     service.publishing.confirmations.remove_cell(cell);
+    service.publishing.activity_limits.stalled_post_counts.borrow_mut().remove(&cell);
+    service.publishing.cache.borrow_mut().coverage.end_lease(cell);
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

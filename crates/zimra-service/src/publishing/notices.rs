@@ -38,9 +38,8 @@ pub(crate) fn build_envelopes(
         destinations.retain(|&cell| destination.is_none_or(|it| it == cell));
     }
     let bodies = match &notice {
-        Notice::Head(author, head) if includes_bodies => {
-            encode_new_posts(service, state, *author, head.revision, versions)
-        }
+        Notice::Head(author, head) if includes_bodies => (head.get_visible_revision())
+            .and_then(|revision| encode_new_posts(service, state, *author, revision, versions)),
         _ => None,
     };
     envelopes.push(Envelope {
@@ -82,7 +81,16 @@ fn encode_new_posts(
 }
 
 /// Caches the new posts of one author if one of its followers in `destinations` is active.
-pub(crate) fn accept_attachment(service: &Service, bodies: &Bodies, destinations: &[CellId]) {
+pub(crate) fn accept_attachment(
+    service: &Service,
+    notice: &outbox::Notice,
+    bodies: &Bodies,
+    destinations: &[CellId],
+) {
+    // Version 0.6.0 attaches posts to a hidden head.
+    if matches!(notice, outbox::Notice::Publishing(Notice::Head(_, head)) if head.is_hidden()) {
+        return;
+    }
     let Some((PostVersion { post, .. }, _)) = bodies.iter().next() else { return };
     let now = service.host.get_time().monotonic;
     let (mut is_cached, mut warmed_successor) = (false, None);

@@ -9,8 +9,9 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, WorkClass};
 use zimra_social::publishing::{DeliverHead, Effect, FinishExpansion, FinishReplyLink};
 use zimra_social::{CellState, Command, Outcome, TypedRequest};
 
-use super::engagement_tasks;
 use super::notices::append_reply_link;
+use super::work_queue::drain_table;
+use super::{engagement_tasks, rounds};
 use crate::accounts::erase_accounts;
 use crate::messaging::{confirm_members, promote_members};
 use crate::steps::{Pacer, STEP_ITEM_COUNT, run_jobs};
@@ -30,6 +31,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
         Effect::PromotionPending,
         Effect::ConfirmationPending,
         Effect::RoundPending,
+        Effect::NotificationsInherited,
         Effect::CountsIncomplete,
         Effect::MentionsPending,
         Effect::RetractionPending,
@@ -61,6 +63,9 @@ fn has_work(service: &Service, cell: CellId, effect: Effect) -> bool {
         Effect::ReplyLinkPending => !state.publishing.pending_reply_links.is_empty(),
         Effect::ReplyRemovalPending => !state.removed_reply_links.is_empty(),
         Effect::RoundPending => state.engagement.has_pending_round(),
+        Effect::NotificationsInherited => {
+            state.engagement.list_merging_notifications().next().is_some()
+        }
         Effect::CountsIncomplete => !state.engagement.incomplete_counts.is_empty(),
         Effect::MentionsPending => !state.engagement.pending_mentions.is_empty(),
         Effect::RetractionPending => !state.engagement.retractions.is_empty(),
@@ -78,7 +83,12 @@ async fn run_task(service: Service, cell: CellId, effect: Effect) {
             Effect::ExpansionPending => expand_heads(&service, cell).await,
             Effect::ReplyLinkPending => append_reply_links(&service, cell).await,
             Effect::ReplyRemovalPending => super::reply_removal::erase_links(&service, cell).await,
-            Effect::RoundPending => engagement_tasks::run_round(&service, cell).await,
+            Effect::RoundPending => rounds::run_rounds(&service, cell).await,
+            Effect::NotificationsInherited => {
+                // It fails only without the cell's state.
+                _ = rounds::flush_notifications(&service, cell, u32::MAX).await;
+                break;
+            }
             Effect::CountsIncomplete => engagement_tasks::complete_counts(&service, cell).await,
             Effect::MentionsPending => engagement_tasks::resolve_mentions(&service, cell).await,
             Effect::RetractionPending => {
@@ -139,13 +149,11 @@ where
 }
 
 async fn append_reply_links(service: &Service, cell: CellId) -> Result<(), Error> {
-    let links: Vec<_> = (service.host.read_cell(cell)?.publishing.pending_reply_links.iter())
-        .map(|(&link, ())| link)
-        .take(STEP_ITEM_COUNT)
-        .collect();
-    let appends = links.into_iter().map(async |link| {
+    let list_links =
+        |state: &CellState| state.publishing.pending_reply_links.iter().map(|it| *it.0).collect();
+    let append_link = async |link| {
         append_reply_link(service, link).await?;
         service.propose_command(cell, FinishReplyLink(link)).await
-    });
-    try_join_all(appends).await.map(drop)
+    };
+    drain_table(service, cell, list_links, append_link, drop).await
 }

@@ -14,6 +14,7 @@ use zimra_social::publishing::{
 };
 use zimra_social::streams::{Record, StreamKey};
 
+use super::activity_limits::admit_post;
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
 use super::recent_posts::read_recent_posts;
 use super::shown_counts::CountsRead;
@@ -145,6 +146,7 @@ pub(super) async fn store_post(service: &Service, call: &StorePost) -> Result<Re
     let (author, stream) = (record.sender, StreamKey::Posts(record.sender));
     let parent_cell = content.reply_to.map(|parent| parent.author.cell);
     check_backlog(service, author.cell, DeliveryClass::Bulk, None, parent_cell)?;
+    admit_post(service, author, content)?;
     let build_command = |append| CreatePost { append, is_parent_missing };
     let stored =
         service.append_record(stream, record.clone(), searches.as_ref(), build_command).await?;
@@ -171,8 +173,11 @@ fn encode_and_cache_post(
     let body = encode_post(service, (post, None), author, content, stored.record.created_at);
     let record = state.streams.get_tail_record(StreamKey::Posts(post.author), stored.sequence);
     let has_no_counts = find_counts(&state, post).map(StoredCounts::to_counts) == Some(None);
-    if record.is_some_and(|record| record.get_payload().is_some()) && has_no_counts {
-        let version = PostVersion { post, revision: state.publishing.get_head(index).revision };
+    if record.is_some_and(|record| record.get_payload().is_some())
+        && has_no_counts
+        && let Some(revision) = state.publishing.get_head(index).get_visible_revision()
+    {
+        let version = PostVersion { post, revision };
         cache_posts(service, [(version, body.as_bytes())]);
         warming::forward_posts(service, cell, None, [version]);
     }

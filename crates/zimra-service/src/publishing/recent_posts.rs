@@ -3,17 +3,19 @@
 //! The cache needs the author's revision. A reader's feed has that of a followed author. That of any
 //! other is confirmed by a fetch of the post, for `CONFIRMATION_DURATION`, and every head that a reader
 //! of the same cell sees raises it. So a post that a reader has seen deleted does not return.
+//!
+//! Notices keep only the counts of the posts in a feed current, so those of any other need that fetch too.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zimra_protocol::api::{Page, Post};
 use zimra_protocol::codec::Encoded;
-use zimra_protocol::limits::MAX_PAGE_ITEMS;
+use zimra_protocol::limits::{MAX_FEED_ENTRIES, MAX_PAGE_ITEMS};
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime, PostId, PostKey};
 use zimra_social::messaging::get_peer_revision;
-use zimra_social::publishing::PostVersion;
+use zimra_social::publishing::{FeedRange, PostVersion};
 
 use super::fetch::{FetchPosts, cache_fetched_posts, commit_heads, list_heads};
 use super::shown_counts::CountsRead;
@@ -130,12 +132,15 @@ async fn read_posts(
     let mut confirmed_revisions = Vec::new();
     let cached = {
         let state = service.host.read_cell(reader.cell)?;
+        let feed = state.publishing.feeds.get_feed(reader.index);
+        let feed_page = LazyCell::new(|| feed.select_page(FeedRange::Newest, MAX_FEED_ENTRIES));
+        let is_in_feed = |post| feed_page.iter().flat_map(|it| &it.items).any(|it| it.post == post);
         let mut find_cached = |post: PostKey| {
             (post.author.cell != reader.cell).then_some(())?;
-            let mut sources = state.publishing.feeds.get_feed(reader.index).list_sources();
+            let mut sources = feed.list_sources();
             let source = sources.find_map(|(_, it)| (it.author == post.author).then_some(it));
             let mut revision = source.map_or(0, |it| it.revision);
-            if !source.is_some_and(|it| it.is_active) {
+            if !source.is_some_and(|it| it.is_active) || needs_counts && !is_in_feed(post) {
                 revision = revision.max(confirmations.find_revision((reader.cell, post), now)?);
                 confirmed_revisions.push((post.author, revision));
             }
@@ -143,7 +148,7 @@ async fn read_posts(
             let (mut cache, version) =
                 (service.publishing.cache.borrow_mut(), PostVersion { post, revision });
             if needs_counts {
-                cache.find_shown_counts(version, &state.shown_counts)?;
+                cache.find_shown_counts(version, &state)?;
             }
             cache.get_post(version)
         };

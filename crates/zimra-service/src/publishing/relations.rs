@@ -9,15 +9,17 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, Page, PageQuery, Response};
 use zimra_protocol::hash::AddedField;
 use zimra_protocol::{AccountId, AccountKey, CursorKind, Error};
-use zimra_social::engagement::{CountsUpdate, is_update_new};
+use zimra_social::engagement::CountsUpdate;
 use zimra_social::outbox;
 use zimra_social::publishing::{
-    AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, Notice, SetBlocked, SetFollowing, Topic,
+    AuthorHead, BACKFILL_POST_COUNT, FollowWithBackfill, SetBlocked, SetFollowing, Topic,
     build_notice,
 };
 
+use super::activity_limits::admit_activity;
 use super::notices::CommitNotice;
-use super::{counts, feed, lists, mark_cached_posts, notices};
+use super::shown_counts::commit_backfill_counts;
+use super::{counts, feed, lists, notices};
 use crate::Service;
 use crate::validation::{check_limit, create_field_error, decrypt_cursor};
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
@@ -104,15 +106,10 @@ impl<'a> WriteOperation<'a> for FollowChange {
         }
         let pending_follow = service.publishing.pending_follows.begin_follow((follower, author));
         let head = if is_following {
-            let PreparedFollow { head, notice, mut counts } =
+            admit_activity(service, follower, author.cell)?;
+            let PreparedFollow { head, notice, counts } =
                 service.call_cell(author.cell, PrepareFollow { author, follower }).await?;
-            mark_cached_posts(service, author, &mut counts);
-            let state = service.host.peek_cell(follower.cell);
-            if state.is_some_and(|state| counts.iter().any(|it| is_update_new(&state, author, it)))
-            {
-                let notice = CommitNotice(Notice::Counts(author, counts));
-                notices::commit_notice(service, follower.cell, &notice).await?;
-            }
+            commit_backfill_counts(service, follower.cell, author, counts).await?;
             if let Some(notice) = notice {
                 // If it arrived after the follow, the notice of an earlier block would end that.
                 notices::commit_notice(service, follower.cell, &notice).await?;

@@ -1,16 +1,24 @@
 //! Lets a post's author remove a reply from its list, and erases the links of removed and deleted replies.
 
-use futures::future::join_all;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
 use zimra_protocol::api::Response;
 use zimra_protocol::{CellId, Error, ErrorCode, PostId, PostKey, Timestamp};
+use zimra_social::CellState;
+use zimra_social::engagement::find_counts;
 use zimra_social::publishing::{AppendReplyLink, EraseReplyLink, RemoveReplyLink, ReplyLink};
 use zimra_social::streams::StreamKey;
 
 use super::posts::decrypt_post;
+use super::work_queue::drain_table;
 use crate::Service;
 use crate::records::KeyLookup;
-use crate::steps::STEP_ITEM_COUNT;
 use crate::writes::{Caller, WriteId, WriteOperation};
+
+/// What a page that has read its posts can spend on their links.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// Asks for the time at which a post of the called cell was created, even if it is deleted or hidden.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -77,19 +85,41 @@ impl<'a> WriteOperation<'a> for ReplyRemoval {
     }
 }
 
-/// Makes one attempt for each of the first queued removals of `cell`.
+/// Completes the queued removals of `cell`.
 pub(super) async fn erase_links(service: &Service, cell: CellId) -> Result<(), Error> {
-    let links = Vec::from_iter(
-        (service.host.read_cell(cell)?.removed_reply_links.iter())
-            .map(|(&link, ())| link)
-            .take(STEP_ITEM_COUNT),
-    );
-    let attempts = links.into_iter().map(async |link| {
+    let list_links = |state: &CellState| state.removed_reply_links.iter().map(|it| *it.0).collect();
+    let erase_link = async |link: ReplyLink| {
         // The notice of a deletion can overtake that of its reply.
         let stream = StreamKey::Replies(link.parent);
         let stored = service.append_record(stream, link.to_record(), None, AppendReplyLink).await?;
         let sequence = stored.record.get_payload().map(|_| stored.sequence);
         service.propose_command(cell, EraseReplyLink { link, sequence }).await
-    });
-    join_all(attempts).await.into_iter().collect()
+    };
+    drain_table(service, cell, list_links, erase_link, drop).await
+}
+
+/// Returns whether `link` has left the list of its local parent, or `None` if the archive does not answer.
+pub(super) async fn check_removal(
+    service: &Service,
+    link: ReplyLink,
+) -> Result<Option<bool>, Error> {
+    {
+        let state = service.host.read_cell(link.parent.author.cell)?;
+        let is_queued = state.removed_reply_links.contains_key(&link);
+        if is_queued || find_counts(&state, link.parent).is_some_and(|it| !it.has_removed_replies())
+        {
+            return Ok(Some(is_queued));
+        }
+    }
+    let (stream, record) = (StreamKey::Replies(link.parent), link.to_record());
+    match select(pin!(service.look_up_key(stream, &record)), service.sleep_for(LOOKUP_TIMEOUT))
+        .await
+    {
+        Either::Left((Ok(KeyLookup::Found(_, record)), _)) => {
+            Ok(Some(record.get_payload().is_none()))
+        }
+        Either::Left((Ok(KeyLookup::AbsentThrough(_)), _)) => Ok(Some(false)),
+        Either::Left((Err(error), _)) if error.code == ErrorCode::NotHolder => Err(error),
+        _ => Ok(None),
+    }
 }

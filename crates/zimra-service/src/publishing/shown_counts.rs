@@ -5,8 +5,11 @@
 use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey};
-use zimra_social::engagement::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts};
+use zimra_social::engagement::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts, is_update_new};
+use zimra_social::publishing::Notice;
 
+use super::fetch::fetch_posts;
+use super::notices::{CommitNotice, commit_notice};
 use crate::Service;
 
 /// What a read must know of its cell's [`ShownCounts`] from before it reads any post.
@@ -46,24 +49,36 @@ impl CountsRead {
         if bodies.is_empty() {
             return Ok(());
         }
+        let mut incomplete_posts = Vec::new();
         let posts = bodies.iter().map(|body| {
             let post = body.decode().ok()?;
             let (counts, created_at_s) =
                 (post.counts.unwrap_or_default(), get_creation_time_s(&post));
-            Some((
-                service.shared.cipher.decrypt_post(post.post_id)?,
-                DatedCounts { counts, created_at_s },
-            ))
+            let key = service.shared.cipher.decrypt_post(post.post_id)?;
+            if post.counts.is_some_and(|it| it.version == 0) {
+                incomplete_posts.push((key, created_at_s));
+            }
+            Some((key, DatedCounts { counts, created_at_s }))
         });
         let posts = posts.collect::<Option<_>>().ok_or(ErrorCode::Internal)?;
+        for (post, created_at_s) in incomplete_posts {
+            // A reader may have seen counts whose entry is evicted.
+            let shown = &service.host.read_cell(self.cell)?.shown_counts;
+            shown.find_counts(post, || created_at_s).ok_or_else(create_incomplete_error)?;
+        }
         let call = ShowCounts { eviction_count: self.eviction_count, posts };
         for (body, counts) in bodies.into_iter().zip(service.call_cell(self.cell, call).await?) {
-            if let Some(updated) = counts.update_body(body.as_bytes()) {
-                *body = updated;
+            let own_counts = PostCounts::from_body(body.as_bytes()).map(|(_, it)| it);
+            if own_counts != (counts.version > 0).then_some(counts) {
+                *body = counts.replace_in_body(body.as_bytes()).ok_or(ErrorCode::Internal)?;
             }
         }
         Ok(())
     }
+}
+
+fn create_incomplete_error() -> Error {
+    Error::new(ErrorCode::Unavailable, "the archived counts of a post are unreachable")
 }
 
 pub(super) fn get_creation_time_s(post: &Post) -> u32 {
@@ -102,12 +117,50 @@ pub(crate) fn mark_cached_posts(
     }
 }
 
+/// Commits in `cell` the counts of the posts of `author` that a follow is about to deliver, because no
+/// notice has updated its entries and copies of them. It fetches the archived counts of those that have one.
+pub(super) async fn commit_backfill_counts(
+    service: &Service,
+    cell: CellId,
+    author: AccountKey,
+    mut updates: Vec<CountsUpdate>,
+) -> Result<(), Error> {
+    let read_state = || service.host.peek_cell(cell).ok_or(ErrorCode::NotHolder);
+    let to_key = |update: &CountsUpdate| PostKey { author, sequence: update.sequence };
+    mark_cached_posts(service, author, &mut updates);
+    let archived = {
+        let state = read_state()?;
+        Vec::from_iter(updates.iter_mut().filter(|it| {
+            it.counts.version == 0
+                && (it.created_at_s.is_some()
+                    || state.shown_counts.has_entry(to_key(it))
+                    || state
+                        .uncached_counts
+                        .find_counts(to_key(it))
+                        .is_some_and(|it| it.version > 0))
+        }))
+    };
+    let posts = fetch_posts(service, Vec::from_iter(archived.iter().map(|it| to_key(it)))).await?;
+    for (update, post) in archived.into_iter().zip(posts) {
+        if post.is_incomplete {
+            return Err(create_incomplete_error());
+        }
+        let counts = post.body.and_then(|it| PostCounts::from_body(it.as_bytes()));
+        update.counts = counts.map(|(_, it)| it).unwrap_or_default();
+    }
+    if read_state().map(|state| updates.iter().any(|it| is_update_new(&state, author, it)))? {
+        commit_notice(service, cell, &CommitNotice(Notice::Counts(author, updates))).await?;
+    }
+    Ok(())
+}
+
 /// Updates the copies whose notices `cell` received on another satellite, which had not cached them.
+/// If the cell has not kept all of those, it fetches the other copies again.
 pub(super) fn update_earlier_copies(service: &Service, cell: CellId) {
     let Some(state) = service.host.peek_cell(cell) else { return };
     let mut cache = service.publishing.cache.borrow_mut();
-    state
-        .uncached_counts
-        .list_counts()
-        .for_each(|(post, counts)| cache.update_counts(post, counts));
+    cache.coverage.start_lease(cell, state.uncached_counts.may_lack_changes());
+    for (post, counts) in state.uncached_counts.list_counts() {
+        cache.update_counts(post, counts);
+    }
 }

@@ -138,7 +138,7 @@ impl Transfer {
             let versions = feed.select_page(FeedRange::Newest, DEFAULT_PAGE_ITEMS as usize)?.items;
             cache.prefetch_locations(&versions);
             for version in versions {
-                cache.export_post(version, successor, &mut batch.bodies);
+                cache.export_post(version, (cell, successor), &mut batch.bodies);
             }
             if batch.bodies.get_size_bytes() >= STEP_BYTES {
                 break;
@@ -174,7 +174,11 @@ pub(super) fn forward_posts(
     let batch = handoffs.unsent.entry(successor).or_default();
     batch.readers.extend(reader.map(|reader| (reader, ACTIVITY_S)));
     for version in versions {
-        service.publishing.cache.borrow_mut().export_post(version, successor, &mut batch.bodies);
+        service.publishing.cache.borrow_mut().export_post(
+            version,
+            (cell, successor),
+            &mut batch.bodies,
+        );
         if batch.bodies.get_size_bytes() >= STEP_BYTES {
             spawn_send(service, successor, std::mem::take(batch));
         }
@@ -201,9 +205,12 @@ pub(super) fn accept_batch(service: &Service, batch: &WarmCache) {
     let now = service.host.get_time().monotonic;
     let mut active_readers = service.publishing.readers.borrow_mut();
     for &(reader, remaining_s) in &batch.readers {
+        service.publishing.cache.borrow_mut().coverage.record_warming(reader.cell);
         if reader.index <= MAX_READER_INDEX {
             active_readers.activate_reader(reader, remaining_s.min(ACTIVITY_S), now);
         }
     }
     cache_posts(service, batch.bodies.iter());
+    let mut cache = service.publishing.cache.borrow_mut();
+    batch.bodies.iter().for_each(|(version, _)| cache.mark_warmed(version.post));
 }

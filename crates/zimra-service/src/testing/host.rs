@@ -214,6 +214,10 @@ impl Host for TestHost {
     }
 
     fn look_up_handle(&self, handle: &str) -> Pending<Option<AccountKey>> {
+        if self.world.unreachable_handles.borrow().iter().any(|it| it == handle) {
+            let timeout = self.world.sleep_for(CallOptions::default().timeout);
+            return timeout.map(|()| Err(ErrorCode::OutcomeUnknown.into())).boxed_local();
+        }
         ready(Ok(self.world.handles.borrow().get(handle).copied())).boxed_local()
     }
 

@@ -81,7 +81,11 @@ impl TestCluster {
 
     /// Steps every wall clock to `offset_hours` from the true time.
     pub(crate) fn set_clock_offset(&self, offset_hours: i64) {
-        self.world.wall_offset_us.set(offset_hours * 3_600_000_000);
+        self.set_clock_offset_s(offset_hours * 3600);
+    }
+
+    pub(crate) fn set_clock_offset_s(&self, offset_s: i64) {
+        self.world.wall_offset_us.set(offset_s * 1_000_000);
     }
 
     /// Returns a worker that holds no cell.
@@ -191,6 +195,11 @@ impl TestCluster {
 
     pub(crate) fn is_reachable(&self, satellite: SatelliteId) -> bool {
         self.world.get_satellite(satellite).is_reachable.get()
+    }
+
+    /// Makes the lookups of exactly these handles time out.
+    pub(crate) fn set_unreachable_handles(&self, handles: &[&str]) {
+        self.world.unreachable_handles.replace(handles.iter().map(|&it| it.to_owned()).collect());
     }
 
     /// Marks the slot of `satellite` as vacant on every worker.

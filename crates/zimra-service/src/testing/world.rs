@@ -71,6 +71,8 @@ pub(super) struct World {
     pub(super) cells: RefCell<BTreeMap<CellId, TestCell>>,
     pub(super) handles: RefCell<BTreeMap<String, AccountKey>>,
     pub(super) claimed_accounts: RefCell<BTreeMap<AccountKey, u64>>,
+    /// The handles whose lookups time out, as if their directory shard were down.
+    pub(super) unreachable_handles: RefCell<Vec<String>>,
     /// The cell whose previous holder is handling the end of its lease, and still has its replica.
     pub(super) released_cell: Cell<Option<CellId>>,
     /// The state that all but its cell's holder have as a replica.
@@ -118,6 +120,7 @@ impl World {
             push_sender: Arc::default(),
             handles: RefCell::default(),
             claimed_accounts: RefCell::default(),
+            unreachable_handles: RefCell::default(),
             released_cell: Cell::default(),
             lagging_replica: RefCell::default(),
             faults: Cell::default(),

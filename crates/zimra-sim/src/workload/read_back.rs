@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::time::Duration;
 
 use futures::future::join_all;
 use zimra_history::{Call, Reply};
@@ -17,6 +18,8 @@ use super::Session;
 use crate::simulation::Simulation;
 
 const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: MAX_PAGE_ITEMS };
+/// The promised lag of the counts in a feed.
+const MAX_COUNT_LAG: Duration = Duration::from_secs(60);
 
 /// What one user read about its own account.
 struct AccountView {
@@ -63,7 +66,7 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
             let author = views.get(&post.author.account_id);
             let original =
                 author.and_then(|it| it.posts.iter().find(|it| it.post_id == post.post_id));
-            // A feed's counts may lag.
+            // The counts have a longer lag, which `wait_for_feed_counts` checks.
             let get_version = |post: &Post| post.counts.map(|it| it.version);
             let is_lagging = original.is_some_and(|it| get_version(post) < get_version(it));
             let counts = original.filter(|_| is_lagging).map_or(post.counts, |it| it.counts);
@@ -76,6 +79,9 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     }
     let posts = Vec::from_iter(views.values().flat_map(|view| &view.posts));
     let results = join_all(sessions.iter().map(|session| session.check_engagement(&posts))).await;
+    results.into_iter().for_each(|result| simulation.record_result(result));
+    let feeds = sessions.iter().filter_map(|it| Some((it, &views.get(&it.user.account_id)?.feed)));
+    let results = join_all(feeds.map(|(it, feed)| it.wait_for_feed_counts(feed, &posts))).await;
     results.into_iter().for_each(|result| simulation.record_result(result));
     Ok(())
 }
@@ -103,6 +109,30 @@ macro_rules! read_value {
 }
 
 impl Session {
+    /// Loads the feed again, which keeps its posts cached, until it has the counts of `posts`.
+    async fn wait_for_feed_counts(&self, feed: &[Post], posts: &[&Post]) -> Result<(), String> {
+        let counts = BTreeMap::from_iter(posts.iter().map(|it| (it.post_id, it.counts)));
+        let check_counts = |feed: &[Post]| {
+            feed.iter().try_for_each(|post| {
+                check_equal("the counts in a feed", Some(&post.counts), counts.get(&post.post_id))
+            })
+        };
+        let (simulation, mut result) = (&self.device.simulation, check_counts(feed));
+        let deadline = simulation.get_time() + MAX_COUNT_LAG;
+        while result.is_err() && simulation.get_time() < deadline {
+            simulation.sleep_for(MAX_COUNT_LAG / 12).await;
+            result = check_counts(&self.read_feed().await?);
+        }
+        result
+    }
+
+    async fn read_feed(&self) -> Result<Vec<Post>, String> {
+        let request =
+            PostRequest::GetFeed { position: SyncPosition::Newest, limit: MAX_PAGE_ITEMS };
+        let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
+        feed.map_err(|error| error.to_string())
+    }
+
     async fn read_account(&self) -> Result<AccountView, String> {
         let simulation = &self.device.simulation;
         for call in [Call::StartReadBack, Call::StartSettledReads] {
@@ -110,8 +140,7 @@ impl Session {
         }
         // Lists come first, because reading a conversation or a post would bring them up to date.
         let (position, limit) = (SyncPosition::Newest, MAX_PAGE_ITEMS);
-        let request = PostRequest::GetFeed { position, limit };
-        let feed = read_value!(self, request, Response::Feed(page) => page.items.decode());
+        let feed = self.read_feed().await?;
         let request =
             ConversationRequest::ListConversations { position, limit, allow_unresolved: false };
         let mut rows = read_value!(self, request, Response::Conversations(page) => page.items);
@@ -148,8 +177,7 @@ impl Session {
             posts.extend(page.items);
             next_page = page.next_cursor.map(|cursor| PageQuery { cursor: Some(cursor), limit });
         }
-        let posts = posts.iter().map(|post| post.decode()).collect();
-        let [posts, feed] = [posts, feed].map(|items| items.map_err(|error| error.to_string()));
+        let posts = posts.iter().map(|post| post.decode().map_err(|error| error.to_string()));
         let request = AccountRequest::SearchAccounts { prefix: self.user.handle.clone(), limit: 1 };
         let found = read_value!(self, request, Response::Accounts(page) => page.items);
         let found = found.first().map(|it| it.account_id);
@@ -160,8 +188,8 @@ impl Session {
             following: self.read_accounts(PostRequest::ListFollowing { page: FIRST_PAGE }).await?,
             followers: self.read_accounts(PostRequest::ListFollowers { page: FIRST_PAGE }).await?,
             blocks: self.read_accounts(PostRequest::ListBlocks { page: FIRST_PAGE }).await?,
-            posts: posts?,
-            feed: feed?,
+            posts: posts.collect::<Result<_, _>>()?,
+            feed,
         })
     }
 

@@ -3,21 +3,24 @@
 //! Safety argument: a cell has one sealed batch for each destination, which never changes, and seals
 //! the next only once the outbox has delivered it. Batch numbers rise, and a destination applies a batch
 //! only if its number is above the last from that cell. Meanwhile all activity on one subject merges
-//! into one row, so a target's work depends on the number of cells and not on that of likes.
+//! into one row, so a target's work depends on the number of cells and not on that of likes. Batches take
+//! the rows in turn, and none is dropped: the holder refuses a write while too many wait.
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, PostKey, Timestamp};
 
-use super::{CountKind, counts, notifications};
+use super::{CountKind, Engagement, counts, notifications};
 use crate::outbox::{self, DeliveryClass};
 use crate::publishing::Topic;
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Rules};
 
 /// The bits of a batch number below the recovery count.
 const BATCH_NUMBER_BITS: u32 = 48;
-const MAX_BATCH_ROW_COUNT: usize = 2048;
-/// From this many waiting rows, as in a long outage of their cells, notifications are dropped.
-const MAX_OPEN_ROW_COUNT: usize = 262_144;
+/// The rows of one batch. A cell sends another about two batches a second.
+pub const MAX_BATCH_ROW_COUNT: usize = 8192;
+const V0_6_MAX_BATCH_ROW_COUNT: usize = 2048;
+/// From this many waiting rows, [`Rules::V0_6`] drops notifications.
+const V0_6_MAX_OPEN_ROW_COUNT: usize = 262_144;
 
 /// What an [`Activity`] concerns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,10 +33,32 @@ pub(crate) enum Subject {
     Reply(PostKey),
     /// This post mentions the target.
     Mention(PostKey),
+    /// The part of [`Self::Follow`] that is this account's.
+    Follower(AccountKey),
+    /// The notification that this account has reposted the target's post with this number.
+    Reposter(u32, AccountKey),
 }
 
 impl Subject {
     pub(super) const FIRST: Self = Self::Follow;
+
+    /// Returns the subject that names `actor`, if an account can cause the notification repeatedly.
+    fn with_actor(self, actor: AccountKey) -> Option<Self> {
+        match self {
+            Self::Follow => Some(Self::Follower(actor)),
+            Self::Count(CountKind::Reposts, sequence) => Some(Self::Reposter(sequence, actor)),
+            _ => None,
+        }
+    }
+
+    /// Reverses [`Self::with_actor`].
+    pub(super) fn without_actor(self) -> Option<Self> {
+        match self {
+            Self::Follower(_) => Some(Self::Follow),
+            Self::Reposter(sequence, _) => Some(Self::Count(CountKind::Reposts, sequence)),
+            _ => None,
+        }
+    }
 }
 
 /// What any number of accounts did about one [`Subject`].
@@ -68,6 +93,24 @@ pub struct ActivityBatch {
     rows: Vec<(u32, Subject, Activity)>,
 }
 
+impl Engagement {
+    /// Counts the rows that wait for a batch to any cell.
+    pub fn count_all_waiting_rows(&self) -> usize {
+        self.open_activities.len()
+    }
+
+    /// Counts the rows that wait for a batch to `destination`.
+    pub fn count_waiting_rows(&self, destination: CellId) -> usize {
+        let [start, end] = get_row_bounds(destination);
+        self.open_activities.count_range(start..end)
+    }
+}
+
+/// Returns the lowest key of a row for `destination`, and a key above all of them. No account has the last index.
+fn get_row_bounds(destination: CellId) -> [(CellId, u32, Subject); 2] {
+    [0, u32::MAX].map(|index| (destination, index, Subject::FIRST))
+}
+
 /// Passes `activity` on to the cell of `target`.
 pub(crate) fn record_activity(
     state: &mut CellState,
@@ -78,24 +121,52 @@ pub(crate) fn record_activity(
     if activity.last_actor.is_some_and(|(actor, _)| actor == target) {
         (activity.actor_count, activity.last_actor) = (0, None);
     }
+    let Activity { count_change, last_actor, .. } = activity;
+    match last_actor.and_then(|(actor, _)| subject.with_actor(actor)) {
+        Some(actor_subject) if state.clock.get_rules() >= Rules::V0_7 => {
+            if count_change != 0 {
+                let change = Activity { count_change, ..Activity::default() };
+                add_row(state, (target, subject), change, effects);
+            }
+            let notification = Activity { count_change: 0, ..activity };
+            add_row(state, (target, actor_subject), notification, effects);
+        }
+        _ => add_row(state, (target, subject), activity, effects),
+    }
+}
+
+fn add_row(
+    state: &mut CellState,
+    (target, subject): (AccountKey, Subject),
+    activity: Activity,
+    effects: &mut Effects,
+) {
     let rows = &mut state.engagement.open_activities;
     if target.cell == state.cell {
         apply_activity(state, (target.index, subject, activity), effects);
-    } else if matches!(subject, Subject::Count(..)) || rows.len() < MAX_OPEN_ROW_COUNT {
+    } else if state.clock.get_rules() >= Rules::V0_7
+        || matches!(subject, Subject::Count(..))
+        || rows.len() < V0_6_MAX_OPEN_ROW_COUNT
+    {
         rows.get_or_default((target.cell, target.index, subject)).merge(activity);
         if !state.engagement.sealed_batches.contains_key(&target.cell) {
-            seal_batch(state, target.cell);
+            seal_batch(state, target.cell, None);
         }
     }
 }
 
-fn seal_batch(state: &mut CellState, destination: CellId) {
-    let engagement = &mut state.engagement;
-    let rows = engagement.open_activities.range((destination, 0, Subject::FIRST)..);
-    let rows = rows.map_while(|(&(cell, index, subject), &activity)| {
-        (cell == destination).then_some((index, subject, activity))
-    });
-    let rows = Vec::from_iter(rows.take(MAX_BATCH_ROW_COUNT));
+/// Seals the rows that follow the last one of the `previous` batch, and then those before it.
+fn seal_batch(state: &mut CellState, destination: CellId, previous: Option<&ActivityBatch>) {
+    let (previous, max_row_count) = match state.clock.get_rules() >= Rules::V0_7 {
+        true => (previous, MAX_BATCH_ROW_COUNT),
+        false => (None, V0_6_MAX_BATCH_ROW_COUNT),
+    };
+    let (engagement, [start, end]) = (&mut state.engagement, get_row_bounds(destination));
+    let last_row = previous.and_then(|it| it.rows.last());
+    let cursor = last_row.map_or(start, |&(index, subject, _)| (destination, index, subject));
+    let rows = [cursor..end, start..cursor].map(|keys| engagement.open_activities.range(keys));
+    let rows = rows.into_iter().flatten().map(|(&(_, index, subject), &it)| (index, subject, it));
+    let rows = Vec::from_iter(rows.take(max_row_count));
     if rows.is_empty() {
         return;
     }
@@ -155,8 +226,8 @@ pub(crate) fn finish_batches(state: &mut CellState, batches: Vec<(CellId, Option
             None => state.outbox.is_delivered(topic, destination),
         };
         if is_delivered {
-            state.engagement.sealed_batches.remove(&destination);
-            seal_batch(state, destination);
+            let previous = state.engagement.sealed_batches.remove(&destination);
+            seal_batch(state, destination, previous.as_ref());
         }
     }
 }

@@ -5,19 +5,25 @@
 //! an *incomplete* entry from zero, to which the holder adds the archived ones. It is never evicted
 //! before that, so its post gets no newer record meanwhile.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::PostCounts;
+use zimra_protocol::limits::MAX_FEED_ENTRIES;
 use zimra_protocol::{AccountKey, PostKey, codec};
 
 use super::{CountKind, CountsUpdate, start_task};
+use crate::outbox::DeliveryClass;
 use crate::publishing::{Effect, Topic};
 use crate::streams::{Body, Record, StreamKey, build_header_record};
 use crate::{CellState, Effects, Rules, outbox};
 
 /// The entries of an author that stay in the cell when they no longer change.
 const RETAINED_ENTRY_COUNT: usize = 8;
-/// The counts in one notice, which keeps it under 100 KB.
+/// The counts in one notice, which keeps it under 100 KB. It has the newest posts, and so all that a feed
+/// can have. A read of any other post fetches its counts.
 const MAX_NOTICE_ENTRY_COUNT: usize = 4096;
+const _: () = assert!(MAX_NOTICE_ENTRY_COUNT >= MAX_FEED_ENTRIES);
 /// The bits of a `change_count` below the number of forced recoveries.
 const CHANGE_COUNT_BITS: u32 = 24;
 
@@ -47,6 +53,11 @@ impl StoredCounts {
         let sums = std::array::from_fn(|it| self.sums[it].saturating_add(other.sums[it]));
         let change_count = self.change_count.saturating_add(other.change_count);
         Self { sums, change_count, ..self.with_links(other.link_count) }
+    }
+
+    /// Returns whether the post's reply list has lost a link.
+    pub fn has_removed_replies(self) -> bool {
+        self.sums[CountKind::Replies as usize] < 0
     }
 
     /// Returns what a reader sees, or `None` if nothing has ever changed.
@@ -190,7 +201,7 @@ fn list_entries(state: &CellState, index: u32) -> impl Iterator<Item = (PostKey,
 }
 
 /// Returns the counts of the local `post` for other cells, if it has any and they need no search.
-pub fn build_counts_update(state: &CellState, post: PostKey) -> Option<CountsUpdate> {
+fn build_counts_update(state: &CellState, post: PostKey) -> Option<CountsUpdate> {
     let counts = find_counts(state, post)?.to_counts()?;
     Some(CountsUpdate { sequence: post.sequence, counts, created_at_s: None })
 }
@@ -206,25 +217,63 @@ pub(crate) fn list_changed_counts(
     updates.take(MAX_NOTICE_ENTRY_COUNT).collect()
 }
 
-pub(super) fn publish_counts(state: &mut CellState, index: u32) {
+fn to_topic(author_index: u32) -> outbox::Topic {
+    outbox::Topic::Publishing(Topic::Counts { author_index })
+}
+
+pub(super) fn publish_counts(state: &mut CellState, PublishCounts(indexes): PublishCounts) {
+    let undelivered_versions = match state.clock.get_rules() >= Rules::V0_7 {
+        true => find_undelivered_versions(state, &indexes),
+        false => BTreeMap::new(),
+    };
+    for index in indexes {
+        publish_author_counts(state, index, undelivered_versions.get(&to_topic(index)).copied());
+    }
+}
+
+/// Returns, for the topic of each author in `indexes`, the lowest version that a cell may lack.
+fn find_undelivered_versions(state: &CellState, indexes: &[u32]) -> BTreeMap<outbox::Topic, u64> {
+    let queue = state.outbox.get_queue(DeliveryClass::Bulk);
+    let mut versions = BTreeMap::from_iter(indexes.iter().map(|&it| (to_topic(it), u64::MAX)));
+    let (Some(&first), Some(&last)) = (versions.keys().next(), versions.keys().next_back()) else {
+        return versions;
+    };
+    let backlog = queue.list_backlog_destinations();
+    let backlog = backlog.flat_map(|cell| queue.list_backlog_range(cell, first..=last));
+    let unsettled = queue.list_entries(0).map(|(_, topic, version)| (topic, version));
+    for (topic, version) in unsettled.chain(backlog.map(|(topic, it)| (topic, it.versions.first))) {
+        versions.entry(topic).and_modify(|lowest| *lowest = version.min(*lowest));
+    }
+    versions
+}
+
+/// A retry builds its notice from the entries. So those from `undelivered_version` on stay, if a feed can have their posts.
+fn publish_author_counts(state: &mut CellState, index: u32, undelivered_version: Option<u64>) {
     let Some(ChangedVersions([first_version, next_version])) =
         state.engagement.changed_authors.remove(&index)
     else {
         return;
     };
     let entries = Vec::from_iter(list_entries(state, index));
-    if entries.iter().any(|&(_, version)| version >= first_version) {
-        let topic = outbox::Topic::Publishing(Topic::Counts { author_index: index });
-        state.outbox.publish_topic(topic, first_version);
-        let versions = ChangedVersions([next_version, state.engagement.count_version + 1]);
-        state.engagement.changed_authors.insert(index, versions);
+    let mut needs_round = entries.iter().any(|&(_, version)| version >= first_version);
+    if needs_round {
+        state.outbox.publish_topic(to_topic(index), first_version);
     }
+    let newest_sequence = state.publishing.get_head(index).sequence;
     for &(post, version) in entries.iter().skip(RETAINED_ENTRY_COUNT) {
-        if let Some(counts) = find_counts(state, post).filter(|_| version < first_version) {
+        if undelivered_version.is_some_and(|it| it <= version)
+            && (newest_sequence.saturating_sub(post.sequence) as usize) < MAX_FEED_ENTRIES
+        {
+            needs_round = true;
+        } else if let Some(counts) = find_counts(state, post).filter(|_| version < first_version) {
             state.engagement.count_entries.remove(&(index, post.sequence));
             let body = Body::Payload(codec::encode(&counts));
             let record = Record { body, ..build_counts_record(post) };
             state.streams.push_record(StreamKey::Counts(post.author), &record);
         }
+    }
+    if needs_round {
+        let versions = ChangedVersions([next_version, state.engagement.count_version + 1]);
+        state.engagement.changed_authors.insert(index, versions);
     }
 }

@@ -7,31 +7,36 @@
 mod activity;
 mod contributions;
 mod counts;
+mod mention_parser;
 mod mentions;
 mod notifications;
+mod omissions;
 mod shown_counts;
 
 use zimra_protocol::api::PostCounts;
 use zimra_protocol::{CellId, Error, PostKey};
 
-pub use activity::ActivityBatch;
 pub(crate) use activity::{
     Activity, Subject, apply_batch, finish_batches, list_settled_batches, record_activity,
 };
+pub use activity::{ActivityBatch, MAX_BATCH_ROW_COUNT};
 pub use contributions::{
     Contribution, CountKind, RetractContributions, SetLiked, build_like_record, find_recent_like,
 };
 pub(crate) use contributions::{record_post, record_post_deletion, start_retraction};
 pub use counts::{
-    ChangedVersions, CompleteCounts, PublishCounts, StoredCounts, build_counts_record,
-    build_counts_update, find_counts, get_partial_counts,
+    ChangedVersions, CompleteCounts, PublishCounts, StoredCounts, build_counts_record, find_counts,
+    get_partial_counts,
 };
 pub(crate) use counts::{list_changed_counts, record_link};
+pub use mention_parser::parse_mentions;
 pub use mentions::{PendingMentions, ResolveMentions};
 pub use notifications::{
     FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
     count_unread_records,
 };
+pub(crate) use omissions::record_omissions;
+pub use omissions::{Omissions, RecordOmissions};
 pub(crate) use shown_counts::apply_updates;
 pub use shown_counts::{
     CountsUpdate, DatedCounts, ShowCounts, ShownCounts, UncachedCounts, is_update_new,
@@ -105,6 +110,7 @@ define_requests! {
         MarkNotificationsRead -> (),
         ResolveMentions -> (),
         ShowCounts -> Vec<PostCounts>,
+        RecordOmissions -> (),
     }
 }
 
@@ -128,12 +134,16 @@ pub(crate) fn apply_command(
             Outcome::CompleteCounts(())
         }
         Command::PublishCounts(it) => {
-            it.0.into_iter().for_each(|index| counts::publish_counts(state, index));
+            counts::publish_counts(state, it);
             Outcome::PublishCounts(())
         }
         Command::FlushNotifications(it) => {
             it.0.into_iter().for_each(|index| notifications::flush_merged(state, index, effects));
             Outcome::FlushNotifications(())
+        }
+        Command::RecordOmissions(it) => {
+            record_omissions(state, it);
+            Outcome::RecordOmissions(())
         }
         Command::ResolveMentions(it) => {
             mentions::resolve_mentions(state, it, effects);

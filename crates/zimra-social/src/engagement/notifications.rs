@@ -51,7 +51,8 @@ impl Engagement {
 
     /// Lists the recipient's index and the actor count of each notification that is merging.
     pub fn list_merging_notifications(&self) -> impl Iterator<Item = (u32, u32)> {
-        self.merging_notifications.iter().map(|(&(index, _), it)| (index, it.actor_count))
+        let rows = self.merging_notifications.iter().filter(|(_, it)| it.last_actor.is_some());
+        rows.map(|(&(index, _), it)| (index, it.actor_count))
     }
 }
 
@@ -80,13 +81,25 @@ pub(super) fn add_notification(
     effects: &mut Effects,
 ) {
     let Some((actor, _)) = activity.last_actor else { return };
-    if state.publishing.is_blocked_between(index, actor) {
+    // A page hides the names of a blocked account that is the last of several.
+    let has_other_actors = activity.actor_count > 1
+        && subject.without_actor().is_none()
+        && state.clock.get_rules() >= Rules::V0_7;
+    if !has_other_actors && state.publishing.is_blocked_between(index, actor) {
         return;
     }
     if matches!(subject, Subject::Reply(_) | Subject::Mention(_)) {
         append_notification(state, index, (subject, activity), effects);
     } else {
-        state.engagement.merging_notifications.get_or_default((index, subject)).merge(activity);
+        let rows = &mut state.engagement.merging_notifications;
+        let (subject, actor_count) = match subject.without_actor() {
+            // A row without an actor records that the merged one counts this account.
+            Some(merged) => {
+                (merged, rows.insert((index, subject), Activity::default()).is_none().into())
+            }
+            None => (subject, activity.actor_count),
+        };
+        rows.get_or_default((index, subject)).merge(Activity { actor_count, ..activity });
         start_task(effects, Effect::RoundPending);
     }
 }
@@ -109,6 +122,7 @@ fn append_notification(
     let Some((sender, created_at)) = last_actor else { return };
     let owner = AccountKey { cell: state.cell, index };
     let (kind, post) = match subject {
+        Subject::Follower(_) | Subject::Reposter(..) => return,
         Subject::Follow => (NotificationKind::Follow, None),
         Subject::Reply(post) => (NotificationKind::Reply, Some(post)),
         Subject::Mention(post) => (NotificationKind::Mention, Some(post)),

@@ -45,7 +45,7 @@ pub struct ShowCounts {
 pub struct CountsUpdate {
     /// The number of the post.
     pub sequence: u32,
-    /// Its counts.
+    /// Its counts. In the reply to a follow, a `version` of 0 stands for archived ones.
     pub counts: PostCounts,
     /// A receiver that has the post in its cache sets this. Other posts go to the [`UncachedCounts`].
     pub created_at_s: Option<u32>,
@@ -76,6 +76,16 @@ impl UncachedCounts {
     pub fn list_counts(&self) -> impl Iterator<Item = (PostKey, PostCounts)> {
         self.older.iter().chain(self.newer.iter()).map(|(&post, &counts)| (post, counts))
     }
+
+    /// Returns the latest counts of `post`.
+    pub fn find_counts(&self, post: PostKey) -> Option<PostCounts> {
+        self.newer.get(&post).or_else(|| self.older.get(&post)).copied()
+    }
+
+    /// Returns whether a post may have changed although it has neither counts here nor an entry.
+    pub fn may_lack_changes(&self) -> bool {
+        !self.older.is_empty() || self.newer.iter().any(|(_, counts)| counts.version == 0)
+    }
 }
 
 impl ShownCounts {
@@ -83,6 +93,11 @@ impl ShownCounts {
     #[inline]
     pub fn is_unused(&self) -> bool {
         self.evictions.is_none() && self.entries.is_empty()
+    }
+
+    /// Returns whether `post` has an entry, which every notice of its counts raises.
+    pub fn has_entry(&self, post: PostKey) -> bool {
+        self.entries.contains_key(&post)
     }
 
     /// Returns how often entries have been evicted.
@@ -163,8 +178,8 @@ pub fn is_update_new(state: &CellState, author: AccountKey, update: &CountsUpdat
 }
 
 fn is_new_uncached(state: &CellState, author: AccountKey, update: &CountsUpdate) -> bool {
-    let (post, uncached) = (PostKey { author, sequence: update.sequence }, &state.uncached_counts);
-    let counts = uncached.newer.get(&post).or_else(|| uncached.older.get(&post));
+    let post = PostKey { author, sequence: update.sequence };
+    let counts = state.uncached_counts.find_counts(post);
     update.created_at_s.is_none()
         && !state.shown_counts.entries.contains_key(&post)
         && counts.is_none_or(|it| it.version < update.counts.version)

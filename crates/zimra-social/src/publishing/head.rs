@@ -35,6 +35,12 @@ impl AuthorHead {
         self.deleted_sequences.first() == Some(&ALL_POSTS)
     }
 
+    /// Returns the revision at which a live post may be cached, unless the head is hidden. A reader
+    /// trusts every cached post of the revision that it has.
+    pub fn get_visible_revision(&self) -> Option<u32> {
+        (!self.is_hidden()).then_some(self.revision)
+    }
+
     pub(super) fn set_hidden(&mut self, is_hidden: bool) {
         self.deleted_sequences.retain(|&sequence| sequence != ALL_POSTS);
         if is_hidden {
@@ -61,12 +67,16 @@ impl AuthorHead {
         self.deleted_sequences.binary_search(&sequence).is_ok()
     }
 
-    /// Returns the number before the latest `post_count` live posts. It considers only the posts
-    /// whose entries fit into a feed, for which `deleted_sequences` is complete.
-    pub(super) fn find_last_skipped(&self, post_count: u32) -> u32 {
+    /// Lists the latest `post_count` live posts, newest first. It considers only the posts whose
+    /// entries fit into a feed, for which `deleted_sequences` is complete.
+    pub fn list_latest_posts(&self, post_count: u32) -> impl Iterator<Item = u32> {
         let latest = (self.get_sequence_floor() + 1..=self.sequence).rev().take(MAX_FEED_ENTRIES);
-        let live = latest.filter(|&sequence| !self.is_deleted(sequence));
-        live.take(post_count as usize).last().map_or(self.sequence, |oldest| oldest - 1)
+        latest.filter(|&sequence| !self.is_deleted(sequence)).take(post_count as usize)
+    }
+
+    /// Returns the number before those of [`Self::list_latest_posts`].
+    pub(super) fn find_last_skipped(&self, post_count: u32) -> u32 {
+        self.list_latest_posts(post_count).last().map_or(self.sequence, |oldest| oldest - 1)
     }
 
     pub(super) fn record_post(&mut self, sequence: u32) {

@@ -160,6 +160,8 @@ pub enum Effect {
     ConfirmationPending,
     /// The cell has changed counts or merging notifications.
     RoundPending,
+    /// The cell has a new holder, and notifications that merged under an earlier one.
+    NotificationsInherited,
     /// The cell has new counts that lack their archived part.
     CountsIncomplete,
     /// A new post has mentions.
@@ -209,7 +211,7 @@ pub(crate) fn apply_command(
             Outcome::DeleteCountedPost(())
         }
         Command::RemoveReplyLink(RemoveReplyLink(link)) => {
-            reply_removal::queue_removal(state, link, effects);
+            reply_removal::remove_reply(state, link, effects);
             Outcome::RemoveReplyLink(())
         }
         Command::EraseReplyLink(command) => {

@@ -88,7 +88,7 @@ pub fn build_deletion(post: (PostKey, Timestamp), content: PostContent<'_>) -> c
 }
 
 /// An element of a post's reply list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplyLink {
     /// The post that was replied to.
     pub parent: PostKey,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, PostKey, Timestamp};
 
 use super::{Effect, ReplyLink};
+use crate::engagement::{Omissions, RecordOmissions};
 use crate::streams::StreamKey;
 use crate::{CellState, Effects, engagement};
 
@@ -31,6 +32,15 @@ pub fn list_removed_replies(state: &CellState, parent: PostKey) -> BTreeSet<Post
     let links =
         state.removed_reply_links.range(ReplyLink { parent, reply, created_at: Timestamp(0) }..);
     links.map_while(|(link, ())| (link.parent == parent).then_some(link.reply)).collect()
+}
+
+/// The removal also omits the reply's notification, if that has arrived.
+pub(super) fn remove_reply(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {
+    let recipient = link.parent.author;
+    let sequence = state.streams.get_last_sequence(StreamKey::Notifications(recipient));
+    let omissions = Omissions::from_item(sequence, link.reply.author.cell);
+    engagement::record_omissions(state, RecordOmissions(recipient.index, omissions));
+    queue_removal(state, link, effects);
 }
 
 pub(super) fn queue_removal(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {

@@ -7,13 +7,17 @@ use zimra_social::streams::StreamKey;
 use super::*;
 use crate::testing::user::PASSWORD;
 
-const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: 200 };
+pub(super) const FIRST_PAGE: PageQuery = PageQuery { cursor: None, limit: 200 };
 
-fn set_liked(user: TestUser, post_id: PostId, is_liked: bool) -> Result<(), ErrorCode> {
+pub(super) fn set_liked(user: TestUser, post_id: PostId, is_liked: bool) -> Result<(), ErrorCode> {
     user.execute(PostRequest::SetLiked { post_id, is_liked }).map(drop)
 }
 
-fn create_repost(user: TestUser, post_id: PostId, text: &str) -> Result<Post, ErrorCode> {
+pub(super) fn create_repost(
+    user: TestUser,
+    post_id: PostId,
+    text: &str,
+) -> Result<Post, ErrorCode> {
     match user.execute(PostRequest::Repost { post_id, text: text.into() })? {
         Response::Post(post, _) => Ok(post.decode().unwrap()),
         response => panic!("expected a post, got {response:?}"),
@@ -21,27 +25,27 @@ fn create_repost(user: TestUser, post_id: PostId, text: &str) -> Result<Post, Er
 }
 
 /// Returns the counts of likes, reposts and replies.
-fn list_counts(post: &Encoded<Post>) -> [u32; 3] {
+pub(super) fn list_counts(post: &Encoded<Post>) -> [u32; 3] {
     let counts = post.decode().unwrap().counts.unwrap_or_default();
     [counts.like_count, counts.repost_count, counts.reply_count]
 }
 
-fn get_counts(user: TestUser, post_id: PostId) -> [u32; 3] {
+pub(super) fn get_counts(user: TestUser, post_id: PostId) -> [u32; 3] {
     match user.execute(PostRequest::GetPost { post_id }) {
         Ok(Response::Post(post, _)) => list_counts(&post),
         result => panic!("expected a post, got {result:?}"),
     }
 }
 
-fn get_feed_counts(user: TestUser) -> [u32; 3] {
+pub(super) fn get_feed_counts(user: TestUser) -> [u32; 3] {
     list_counts(&load_page(user, SyncPosition::Newest, 1).unwrap().items[0])
 }
 
-fn get_texts(user: TestUser, post_ids: &[PostId]) -> Vec<String> {
+pub(super) fn get_texts(user: TestUser, post_ids: &[PostId]) -> Vec<String> {
     load_list(user, 200, |_| PostRequest::GetPosts { post_ids: post_ids.to_vec() })
 }
 
-fn load_notifications(user: TestUser) -> NotificationPage {
+pub(super) fn load_notifications(user: TestUser) -> NotificationPage {
     match user.execute(PostRequest::ListNotifications { page: FIRST_PAGE }) {
         Ok(Response::Notifications(page)) => *page,
         result => panic!("expected notifications, got {result:?}"),
@@ -49,12 +53,12 @@ fn load_notifications(user: TestUser) -> NotificationPage {
 }
 
 /// Returns the kind, handle and actor count of each notification, oldest first.
-fn describe_notifications(user: TestUser) -> Vec<String> {
+pub(super) fn describe_notifications(user: TestUser) -> Vec<String> {
     let items = load_notifications(user).items.into_iter().rev();
     items.map(|it| format!("{:?} {} {}", it.kind, it.actor.handle, it.actor_count)).collect()
 }
 
-fn wait_for_tail(user: TestUser, stream: StreamKey) {
+pub(super) fn wait_for_tail(user: TestUser, stream: StreamKey) {
     let has_tail = || {
         let state = user.cluster.get_state(user.key.cell);
         state.streams.get_archived_sequence(stream) < state.streams.get_last_sequence(stream)

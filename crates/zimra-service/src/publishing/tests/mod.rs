@@ -1,11 +1,14 @@
 //! Tests of every `PostRequest` on the in-memory cluster, and the helpers that they share.
 
+mod activity_backlog;
+mod count_lag;
 mod engagement;
 mod evicted_posts;
 mod fan_out;
 mod feed_contents;
 mod feeds;
 mod model;
+mod notifications;
 mod people;
 mod posts;
 mod reconciliation;

@@ -3,6 +3,7 @@
 use zimra_protocol::StateMachine;
 use zimra_social::streams::StreamKey;
 
+use super::engagement::{create_repost, get_texts, set_liked};
 use super::*;
 use crate::testing::user::PASSWORD;
 
@@ -116,5 +117,24 @@ fn deletion_hides_an_account_at_once_and_erases_its_posts_and_follows_across_fai
         let read = holder.read_records(StreamKey::Posts(alice.key), first..=first + 199);
         let records = cluster.block_on(read).unwrap();
         assert!(!records.is_empty() && records.iter().all(|(_, it)| it.get_payload().is_none()));
+    }
+}
+
+#[test]
+fn posts_whose_notice_follows_a_suspension_are_hidden_on_every_path() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let neighbour = TestUser::sign_up(&cluster, "neighbour", DHAKA);
+    set_following(bob, alice, true).unwrap();
+    wait_for_delivery(&cluster);
+    load_feed(bob);
+    let post_ids = create_posts(alice, 0..3);
+    set_suspended(alice, true);
+    wait_for_delivery(&cluster);
+    // The first read of an account that is no follower confirms the author's revision.
+    for reader in [neighbour, neighbour, bob] {
+        assert_eq!(get_texts(reader, &post_ids), [""; 0]);
+        assert_eq!(set_liked(reader, post_ids[2], true), Err(ErrorCode::NotFound));
+        assert_eq!(create_repost(reader, post_ids[2], "").err(), Some(ErrorCode::NotFound));
     }
 }
