@@ -228,6 +228,7 @@ impl Proposals {
                     let code = match error {
                         ProposeError::NotHolder => ErrorCode::NotHolder,
                         ProposeError::Overloaded => ErrorCode::Overloaded,
+                        ProposeError::TooLarge => ErrorCode::TooLarge,
                     };
                     _ = waiter.sender.send(Err(code.into()));
                     is_any_refused = true;

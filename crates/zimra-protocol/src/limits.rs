@@ -20,6 +20,8 @@ pub const MAX_TEXT_BYTES: usize = 16 * 1024;
 pub const MAX_REQUEST_BYTES: usize = 256 * 1024;
 /// A frame that a satellite or an operator sends. It holds a full page of the longest texts.
 pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
+/// The command of one log entry. The rest of a frame holds the smaller entries and messages before it.
+pub const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES - 1024 * 1024;
 /// A handle.
 pub const HANDLE_BYTES: RangeInclusive<usize> = 3..=30;
 /// A password.

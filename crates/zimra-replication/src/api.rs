@@ -45,6 +45,9 @@ pub enum ProposeError {
     /// The group's uncommitted commands exceed `Config::max_uncommitted_bytes`.
     #[error("the uncommitted commands of the group exceed max_uncommitted_bytes")]
     Overloaded,
+    /// No frame could carry the command to a follower.
+    #[error("the command exceeds MAX_COMMAND_BYTES")]
+    TooLarge,
 }
 
 /// What a satellite knows about a group's lease. It may be out of date.

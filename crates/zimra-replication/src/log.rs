@@ -22,7 +22,7 @@ pub(crate) const MAX_UNSYNCED_TERM_COUNT: Term = 2;
 const MIN_FORCED_TERM_LEAD: Term = 500;
 
 /// The size at which a sequence of entries is split into several messages or records.
-const MAX_BATCH_BYTES: u64 = 256 << 10;
+pub(crate) const MAX_BATCH_BYTES: u64 = 256 << 10;
 
 /// The capacity, in entries, that an empty log may keep allocated.
 const IDLE_CAPACITY: usize = 16;

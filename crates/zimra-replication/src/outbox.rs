@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use zimra_protocol::limits::{MAX_COMMAND_BYTES, MAX_FRAME_BYTES};
 use zimra_protocol::{GroupId, Priority, SatelliteId, codec};
 
 use crate::Outgoing;
@@ -9,6 +10,10 @@ use crate::message::{self, GroupMessage, Incarnation, Message};
 
 /// The size at which a frame accepts no further message.
 const FULL_FRAME_BYTES: usize = 512 << 10;
+// A frame that is almost full can gain a batch that is almost full before its last entry.
+const _: () = assert!(
+    FULL_FRAME_BYTES + crate::log::MAX_BATCH_BYTES as usize + MAX_COMMAND_BYTES < MAX_FRAME_BYTES
+);
 
 /// The same for less urgent frames, which are short so that other traffic can pass between them.
 const FULL_BULK_FRAME_BYTES: usize = 48 << 10;

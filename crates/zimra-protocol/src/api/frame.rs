@@ -54,7 +54,7 @@ pub enum ServerFrame {
     Response { id: u64, result: Result<Response, Error> },
     /// The next events of a stream, and the cursor that resumes after them. The first frame of a
     /// stream waits for no new event, and only it has `account_id`. A stream continues across
-    /// handoffs.
+    /// handoffs. A later frame without events reports progress through changes that have none.
     Events { id: u64, events: Vec<Event>, cursor: Cursor, account_id: Option<AccountId> },
     /// A stream has ended. The client may subscribe again if the error is retryable.
     StreamClosed { id: u64, error: Error },

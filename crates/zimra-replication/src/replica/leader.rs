@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zimra_protocol::limits::MAX_COMMAND_BYTES;
 use zimra_protocol::{MonotonicTime, Priority, SatelliteId, StateMachine};
 
 use super::arbiters::TermAnnouncement;
@@ -178,6 +179,11 @@ impl<M: StateMachine> Replica<M> {
     ) -> Result<ProposalId, ProposeError> {
         if !self.is_leader() {
             return Err(ProposeError::NotHolder);
+        }
+        if command.len() > MAX_COMMAND_BYTES {
+            // The entry would never commit, and neither would any after it.
+            tracing::error!(group = ?self.group, size_bytes = command.len(), "refused a command");
+            return Err(ProposeError::TooLarge);
         }
         if self.count_uncommitted_bytes() >= context.config.max_uncommitted_bytes {
             return Err(ProposeError::Overloaded);

@@ -120,6 +120,14 @@ fn engine_without_groups_has_no_timers() {
 }
 
 #[test]
+fn command_that_no_frame_carries_is_refused() {
+    use zimra_protocol::limits::MAX_COMMAND_BYTES;
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.propose(0, MAX_COMMAND_BYTES + 1), Err(ProposeError::TooLarge));
+    cluster.write(0, MAX_COMMAND_BYTES - 64);
+}
+
+#[test]
 fn uncommitted_bytes_are_bounded_and_proposals_time_out() {
     let mut cluster = Cluster::start();
     cluster.nodes[1].disk.latency = from_ms(60_000);

@@ -40,7 +40,7 @@ pub(super) const MAX_SEND_DURATION: Duration = TARGET_DURATION;
 /// A batch ends with the event that reaches either bound.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct BatchLimit {
-    /// The most positions that the batch covers, and so the most records that it fetches.
+    /// The most events of the batch, and so the most records that it fetches.
     pub(super) length: usize,
     pub(super) size_bytes: usize,
     /// No conversation yields with a smaller backlog, which takes less time than a round.

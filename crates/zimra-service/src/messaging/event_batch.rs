@@ -112,6 +112,17 @@ enum Lookup {
     Unreachable,
 }
 
+impl Lookup {
+    /// Returns `false` if the change of `kind` costs a batch neither a record nor an event.
+    fn may_have_event(&self, kind: ChangeKind) -> bool {
+        !matches!(self, Self::Ready(None))
+            || !matches!(
+                kind,
+                ChangeKind::Message | ChangeKind::RowChanged | ChangeKind::PeerPosition
+            )
+    }
+}
+
 /// Like [`read_batch`], for the batch that confirms `subscription`. If the archive is slow, a later
 /// batch finds out whether the cursor has expired.
 pub(super) async fn read_first_batch(
@@ -368,7 +379,8 @@ fn build_events(
         // One event reports all omitted records of a conversation.
         let is_reported =
             matches!(lookup, Lookup::OmittedBefore(_)) && !gap_conversations.insert(conversation);
-        handled_count += usize::from(!is_reported);
+        let has_event = !is_reported && lookup.may_have_event(change.kind);
+        handled_count += usize::from(has_event);
         is_full = handled_count - deferred.len() > subscription.limit.length
             || size_bytes >= subscription.limit.size_bytes
             || missing.len() >= MAX_PAGE_COUNT;
@@ -392,7 +404,7 @@ fn build_events(
                 };
                 let Some(next_position) = next_position else { break };
                 position = next_position;
-                if is_reported {
+                if !has_event {
                     continue;
                 }
                 let membership = Membership { service, caller, conversation };

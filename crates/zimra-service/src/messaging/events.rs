@@ -22,6 +22,7 @@ use super::batch_limit::{BatchLimit, FRAME_BYTES, MAX_SEND_DURATION, TARGET_DURA
 use super::event_batch::{EventBatch, Subscription, read_batch, read_first_batch};
 use super::lists::encrypt_cursor;
 use super::stream_credit::StreamCredit;
+use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
@@ -121,8 +122,8 @@ async fn run_stream(
     let subscription = Subscription { session, token_hash, position, limit, backlog_limit };
     let mut poll =
         PollEvents { subscription, duration: Duration::ZERO, is_first: true, is_resumed };
-    let gaps = RefCell::default();
-    let sink = FrameSink { service, window, credit: &credit, gaps: &gaps, id, account };
+    let sent = SentFrames::default();
+    let sink = FrameSink { service, window, credit: &credit, sent: &sent, id, account };
     // The turn of the last read that was not part of a backlog.
     let mut read_at = None;
     loop {
@@ -143,8 +144,7 @@ async fn run_stream(
             }
             if !events.is_empty() || poll.is_first {
                 let event_count = events.len();
-                let cursor = encrypt_cursor(service, account, position);
-                let size_bytes = sink.send_frame(events, cursor, poll.is_first).await;
+                let size_bytes = sink.send_frame(events, position, poll.is_first).await;
                 if is_full {
                     limit = limit.adapt(event_count, size_bytes, Duration::ZERO, Duration::ZERO);
                 }
@@ -154,10 +154,13 @@ async fn run_stream(
             Box::pin(deliver_backlog(sink, &mut poll, &mut limit)).await?
         };
         if next_limit.is_none() && poll.subscription.backlog_limit.take().is_some() {
-            gaps.take();
+            sent.gaps.take();
             let cursor = encrypt_cursor(service, account, position);
             let events = vec![Event { cursor, body: EventBody::CaughtUp }];
-            Box::pin(sink.send_frame(events, cursor, false)).await;
+            Box::pin(sink.send_frame(events, position, false)).await;
+        } else if sent.is_far_from(position) {
+            // The client resumes from its last frame, and would pass these changes after each handoff.
+            Box::pin(sink.send_frame(Vec::new(), position, false)).await;
         }
         (poll.subscription.position, poll.is_first) = (Some(position), false);
         (poll.subscription.limit, poll.duration) = match next_limit {
@@ -193,11 +196,13 @@ async fn deliver_backlog(
         && let Some(last_cursor) = frame.last().map(|event| event.cursor)
     {
         let has_more = events.len() > 0;
-        let cursor =
-            if has_more { last_cursor } else { encrypt_cursor(service, account, position) };
+        let frame_position = match has_more {
+            true => decrypt_cursor(service, CursorKind::Inbox, account, last_cursor, "since")?,
+            false => position,
+        };
         reservation.iter_mut().for_each(|it| it.limit_size(unsent_bytes));
         event_count += frame.len();
-        let frame_bytes = sink.send_frame(frame, cursor, false).await;
+        let frame_bytes = sink.send_frame(frame, frame_position, false).await;
         (size_bytes, unsent_bytes) = (size_bytes + frame_bytes, unsent_bytes - frame_bytes);
         let get_time_left =
             || (poll_duration + MAX_SEND_DURATION).saturating_sub(measure_duration());
@@ -206,7 +211,7 @@ async fn deliver_backlog(
         }
         // Events that wait for a slow client would miss deletions and the revocation of its token.
         if has_more && (get_time_left().is_zero() || !credit.is_available()) {
-            position = decrypt_cursor(service, CursorKind::Inbox, account, last_cursor, "since")?;
+            position = frame_position;
             break;
         }
     }
@@ -233,21 +238,40 @@ fn take_frame(events: &mut impl Iterator<Item = Event>) -> Vec<Event> {
     frame
 }
 
+/// What the frames of one stream have told its client.
+#[derive(Default)]
+struct SentFrames {
+    gaps: RefCell<ReportedGaps>,
+    /// The [`StreamPosition`] of the last one.
+    position: Cell<u64>,
+}
+
+impl SentFrames {
+    /// Returns whether a stream that resumed from the last frame would need over a batch to reach `position`.
+    fn is_far_from(&self, position: u64) -> bool {
+        let [sent, current] =
+            [self.position.get(), position].map(|it| StreamPosition(it).get_last());
+        sent.abs_diff(current) >= MAX_DISTANCE
+    }
+}
+
 /// The client of one stream.
 #[derive(Clone, Copy)]
 struct FrameSink<'a> {
     service: &'a Service,
     window: &'a ReplyWindow,
     credit: &'a StreamCredit,
-    gaps: &'a RefCell<ReportedGaps>,
+    sent: &'a SentFrames,
     id: u64,
     account: AccountKey,
 }
 
 impl FrameSink<'_> {
     /// Sends `events` without repeated gaps, and returns the size of all.
-    async fn send_frame(&self, mut events: Vec<Event>, cursor: Cursor, is_first: bool) -> usize {
-        let Self { service, window, credit, gaps, id, account } = *self;
+    async fn send_frame(&self, mut events: Vec<Event>, position: u64, is_first: bool) -> usize {
+        let Self { service, window, credit, sent, id, account } = *self;
+        let (gaps, cursor) = (&sent.gaps, encrypt_cursor(service, account, position));
+        sent.position.set(position);
         let batch_bytes = Event::measure_total_size(&events);
         gaps.borrow_mut().remove_repeats(&mut events);
         let is_whole = gaps.borrow().is_empty();

@@ -21,7 +21,7 @@ use zimra_social::{Command, Outcome};
 use super::batches::list_destinations;
 use super::envelope::{Envelope, Urgency};
 use super::ticker::{BULK_INTERVAL, INTERACTIVE_INTERVAL};
-use crate::steps::{Pacer, STEP_INTERVAL, STEP_ITEM_COUNT};
+use crate::steps::{Pacer, STEP_BYTES, STEP_INTERVAL, STEP_ITEM_COUNT};
 use crate::{CallOptions, Service};
 
 /// The time from its arrival for which a notice waits for room in its cell's log, or follows a cell
@@ -51,18 +51,19 @@ struct CellNotices {
     idle_from: MonotonicTime,
 }
 
-/// The notices of one command.
+/// The notices of one command: at most [`STEP_ITEM_COUNT`] and [`STEP_BYTES`], or a single larger one.
 struct Batch {
     cell: CellId,
     arrived_at: MonotonicTime,
     notices: Vec<Notice>,
+    size_bytes: usize,
     /// The call of each notice, and its index there.
     origins: Vec<(Rc<CallResults>, usize)>,
 }
 
 impl Batch {
     fn new(cell: CellId, arrived_at: MonotonicTime) -> Self {
-        Self { cell, arrived_at, notices: Vec::new(), origins: Vec::new() }
+        Self { cell, arrived_at, notices: Vec::new(), size_bytes: 0, origins: Vec::new() }
     }
 }
 
@@ -127,7 +128,10 @@ pub(super) async fn commit_envelopes(
         for &(_, index) in run {
             let Some(notice) = notices[index].1.take() else { continue };
             is_due = is_due || handler.get_urgency(service, cell, &notice) >= due_urgency;
+            let size_bytes = codec::measure_size(&notice);
+            due_batches.extend(delayed_batch.take_if(|it| it.size_bytes + size_bytes > STEP_BYTES));
             let batch = delayed_batch.get_or_insert_with(|| Batch::new(cell, now));
+            batch.size_bytes += size_bytes;
             batch.notices.push(notice);
             batch.origins.push((results.clone(), index));
             due_batches.extend(delayed_batch.take_if(|it| it.notices.len() >= STEP_ITEM_COUNT));
@@ -201,11 +205,13 @@ async fn commit_batches(service: &Service, batches: Vec<Batch>) {
 }
 
 async fn commit_batch(service: &Service, batch: Batch) {
-    let Batch { cell, arrived_at, mut notices, origins } = batch;
+    let Batch { cell, arrived_at, mut notices, size_bytes, origins } = batch;
     if let Some(state) = service.host.peek_cell(cell) {
         notices.retain(|notice| !service.outbox.handler.is_redundant(&state, notice));
     }
-    if notices.is_empty() || commit_notices(service, cell, notices, arrived_at).await.is_ok() {
+    if notices.is_empty()
+        || commit_notices(service, cell, notices, size_bytes, arrived_at).await.is_ok()
+    {
         origins.iter().for_each(|(results, index)| results.is_committed[*index].set(true));
     }
 }
@@ -214,12 +220,13 @@ async fn commit_notices(
     service: &Service,
     cell: CellId,
     notices: Vec<Notice>,
+    size_bytes: usize,
     arrived_at: MonotonicTime,
 ) -> Result<(), Error> {
     let timeout = compute_cell_timeout(service);
     let (command, deadline) = (ApplyNotices(notices).into(), arrived_at + timeout);
     // A call costs more than its command, and is needed only if the lease has moved.
-    match (propose_notices(service, cell, &command, deadline).await, command) {
+    match (propose_notices(service, cell, &command, size_bytes, deadline).await, command) {
         (Err(error), Command::Outbox(outbox::Command::ApplyNotices(call)))
             if error.code == ErrorCode::NotHolder =>
         {
@@ -232,15 +239,19 @@ async fn commit_notices(
 
 /// Proposes `command` once it fits within [`MAX_UNCOMMITTED_BYTES`], or returns `Overloaded` at
 /// `deadline`. So the notices of any number of senders leave room for the cell's users.
+///
+/// A single notice can exceed that bound. It waits only for the room of a full batch, because a busy
+/// cell always has some uncommitted notices.
 pub(super) async fn propose_notices(
     service: &Service,
     cell: CellId,
     command: &Command,
+    size_bytes: usize,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    let size_bytes = codec::measure_size(command);
+    let max_other_bytes = MAX_UNCOMMITTED_BYTES - size_bytes.min(STEP_BYTES);
     let sizes = &service.outbox.commits.uncommitted_bytes;
-    while sizes.borrow().get(&cell).is_some_and(|it| it + size_bytes > MAX_UNCOMMITTED_BYTES) {
+    while sizes.borrow().get(&cell).is_some_and(|&it| it > max_other_bytes) {
         if service.host.get_time().monotonic >= deadline {
             return Err(ErrorCode::Overloaded.into());
         }

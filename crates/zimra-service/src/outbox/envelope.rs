@@ -13,7 +13,7 @@ use crate::Service;
 use crate::post_bodies::Bodies;
 
 /// One notice with its destinations. It crosses once to each satellite that holds any of them.
-/// A module keeps its encoding under about 256 KiB.
+/// The largest, with every span of every member of a group, is below `MAX_COMMAND_BYTES`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     /// What each destination commits.

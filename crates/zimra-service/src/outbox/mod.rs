@@ -21,6 +21,8 @@ mod receiver;
 mod retries;
 #[cfg(test)]
 mod series_tests;
+#[cfg(test)]
+mod size_tests;
 mod source;
 mod step;
 #[cfg(test)]

@@ -122,7 +122,7 @@ pub(crate) async fn handle_cell_call(
     CellCall::ApplyNotices(command): &CellCall,
 ) -> Result<CellReply, Error> {
     let deadline = service.host.get_time().monotonic + compute_cell_timeout(service);
-    propose_notices(service, cell, &command.clone().into(), deadline)
+    propose_notices(service, cell, &command.clone().into(), codec::measure_size(command), deadline)
         .await
         .map(CellReply::ApplyNotices)
 }

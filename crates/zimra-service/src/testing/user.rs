@@ -231,6 +231,11 @@ impl TestStream {
         self.frames.borrow_mut().as_mut()?.extract_if(.., |(events, _)| !events.is_empty()).next()
     }
 
+    /// Returns the cursor of the newest frame that has not been taken, as a client resumes from it.
+    pub(crate) fn get_last_cursor(&self) -> Option<Cursor> {
+        self.frames.borrow().as_ref()?.last().map(|(_, cursor)| *cursor)
+    }
+
     pub(crate) fn has_first_frame(&self) -> bool {
         self.frames.borrow().is_some()
     }

@@ -252,6 +252,7 @@ impl World {
             false => command,
         };
         *self.proposal_counts.borrow_mut().entry(cell).or_default() += 1;
+        assert!(command.len() <= zimra_protocol::limits::MAX_COMMAND_BYTES, "{}", command.len());
         self.proposed_bytes.update(|bytes| bytes + command.len());
         let mut delay = self.background_delay.get() * u32::from(priority == Priority::Bulk);
         if let Some((byte_delay, end)) = self.slow_cells.borrow_mut().get_mut(&cell) {

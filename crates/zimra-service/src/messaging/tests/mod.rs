@@ -9,6 +9,7 @@ mod clock_steps;
 mod closed_sessions;
 mod deleted_members;
 mod deletions;
+mod eventless_changes;
 mod events;
 mod exact_counts;
 mod finality;
