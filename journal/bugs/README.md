@@ -112,6 +112,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A stranger opened a conversation during a suspension](suspension-bypassed-the-contact-policy.md)
 - [One account's notices held back other groups](backlog-refused-other-accounts.md)
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
+- [Merged notices formed a log entry that no link carried (limit-6)](notices-exceeded-a-frame.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)
 - [Every send of an old conversation needed the peer's cell](every-send-needed-the-peers-cell.md)
 - [New conversations of a full list stalled its cell](full-list-stalled-its-cell.md)
@@ -147,6 +148,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [`since` and events omitted changes](since-omitted-changes.md)
 - [A stream whose first batch took over 1 s never opened](slow-stream-never-opened.md)
 - [A stream delivered a text that its account had seen deleted](stream-delivered-a-deleted-text.md)
+- [An event stream never got past a run of changes without events (limit-11, chat-9)](stream-never-passed-eventless-changes.md)
 - [An event stream delivered nothing after frame loss](stream-that-delivered-nothing.md)
 - [An event stream found unreachable cells 16 at a time](stream-waited-for-many-cells.md)
 - [An event stream waited beyond 3 unreachable cells or 1,023 events](stream-waited-for-unreachable-cells.md)
