@@ -112,6 +112,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A stranger opened a conversation during a suspension](suspension-bypassed-the-contact-policy.md)
 - [One account's notices held back other groups](backlog-refused-other-accounts.md)
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
+- [The blocks of an account with many groups stopped its cell (limit-1)](blocks-visited-every-group.md)
+- [A list of long, edited messages exceeded a frame (limit-3, chat-7)](list-reply-exceeded-a-frame.md)
 - [Merged notices formed a log entry that no link carried (limit-6)](notices-exceeded-a-frame.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)
 - [Every send of an old conversation needed the peer's cell](every-send-needed-the-peers-cell.md)

@@ -161,7 +161,7 @@ impl RowSnapshot {
     pub(crate) fn report_unread_message(self, state: &CellState, effects: &mut Effects) {
         let Self { owner, conversation, position, last_sequence } = self;
         let Some(row) = state.messaging.inboxes.get_row(owner, conversation) else { return };
-        let read_state = state.messaging.get_read_state(owner, row);
+        let read_state = crate::messaging::get_read_state(state, owner, row);
         if read_state.count_unread(row.progress.last_sequence)
             > read_state.count_unread(last_sequence)
         {

@@ -179,6 +179,7 @@ checkpoint_fields!(CellState {
     open_expiry_ranges,
     streams.under_replicated_completions,
     omitted_notifications,
+    messaging.row_checks,
 });
 
 impl CellState {

@@ -241,6 +241,7 @@ pub(super) async fn get_read_state(
     let GetReadState { reader, conversation } = *call;
     crate::clock::commit_current_rules(service, reader.cell).await?;
     recount_rows(service, reader, vec![conversation]).await?;
+    super::row_checks::start_row_checks(service, reader)?;
     let mut read_state = find_read_state(service, reader, conversation)?;
     exclude_withheld(service, reader, conversation, &mut read_state).await?;
     Ok(read_state)
@@ -258,8 +259,9 @@ fn find_read_state(
     }
     let row = inboxes.get_row(reader, conversation);
     let find_status = build_status_finder(&state, reader.index, service.host.get_time().wall);
-    let read_state =
-        row.map(|it| state.messaging.get_read_state(reader, it).with_status(find_status(it)));
+    let read_state = row.map(|it| {
+        zimra_social::messaging::get_read_state(&state, reader, it).with_status(find_status(it))
+    });
     Ok(read_state.unwrap_or_default())
 }
 

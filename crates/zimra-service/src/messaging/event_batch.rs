@@ -29,6 +29,7 @@ use super::messages::build_message;
 use super::pages::{ListedPage, PageQuery, read_pages};
 use super::record_cache::RecordCache;
 use super::revealed_tombstones::TombstoneWatch;
+use super::row_checks::log_request_events;
 use super::stream_passes::{read_pass, store_pass};
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use super::stream_turns::{BatchShares, plan_turn};
@@ -156,6 +157,9 @@ pub(super) async fn read_batch(
     }
     let (reader, mut fetched) = (subscription.session.account, Fetched::default());
     if let Some(position) = subscription.position {
+        if !is_first {
+            log_request_events(service, reader, StreamPosition(position)).await?;
+        }
         fetched.pass = read_pass(service, reader, StreamPosition(position)).await?;
     }
     loop {

@@ -19,7 +19,8 @@ use zimra_protocol::api::{
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
 use zimra_social::messaging::{
     DeferRecounts, IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview,
-    StorePreviews, Summary, build_status_finder, find_summary, may_have_hidden_rows,
+    StorePreviews, Summary, build_status_finder, find_summary, get_read_state,
+    may_have_hidden_rows,
 };
 
 use super::Membership;
@@ -28,6 +29,7 @@ use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::page_context::Context;
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
 use super::recounts::{create_recount_error, recount_rows};
+use super::row_checks::{log_row_changes, start_row_checks};
 use super::stream_passes::read_complete_position;
 use super::stream_position::StreamPosition;
 use super::withheld::{continue_deferred_checks, exclude_withheld};
@@ -84,8 +86,12 @@ async fn read_list(
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     crate::clock::commit_current_rules(service, caller.cell).await?;
+    let mut has_unlogged_changes = false;
     if matches!(position, SyncPosition::Since(_)) {
+        has_unlogged_changes = !log_row_changes(service, caller).await?;
         continue_deferred_checks(service, caller).await?;
+    } else {
+        start_row_checks(service, caller)?;
     }
     let mut page = select_rows(service, caller, selection, limit, intents)?;
     let mut outdated_rows = Vec::from_iter(
@@ -164,6 +170,7 @@ async fn read_list(
             )?,
         });
     }
+    let has_more = has_more || has_unlogged_changes;
     let page = Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more });
     service.apply_blocks_with_titles(caller, page, &title_senders).await
 }
@@ -284,7 +291,7 @@ fn select_rows(
     let items = items.into_iter().map(|(conversation, row)| ListedRow {
         conversation,
         row,
-        read_state: state.messaging.get_read_state(caller, &row).with_status(find_status(&row)),
+        read_state: get_read_state(&state, caller, &row).with_status(find_status(&row)),
         has_unresolved_send: unresolved.contains(&conversation),
         needs_recount: inboxes.get_recount(caller, conversation).is_some(),
         summary: find_summary(&state, caller, &row),

@@ -32,6 +32,7 @@ mod read_positions;
 mod record_cache;
 mod recounts;
 mod revealed_tombstones;
+mod row_checks;
 mod row_settings;
 mod sender_erasure;
 mod stream_credit;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{AccountSummary, MessageRange, Role};
-use zimra_protocol::limits::MAX_TEXT_BYTES;
+use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_TEXT_BYTES};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
     Progress, SetPreview, Summary, View, create_not_found_error, is_live_message,
@@ -131,6 +131,10 @@ impl Page {
     }
 }
 
+/// The queries of one call of [`read_pages`], whose reply must fit a frame. The page of a row has up to three
+/// texts: a message, and its edit as both record and context. A fourth allows for its spans and attachments.
+const MAX_CALL_QUERY_COUNT: usize = MAX_FRAME_BYTES / (4 * MAX_TEXT_BYTES);
+
 /// The result of reading a conversation that the reader's inbox lists.
 pub(super) enum ListedPage {
     Found(Box<Page>),
@@ -148,9 +152,11 @@ pub(super) async fn read_pages(
     caller: AccountKey,
     queries: &[PageQuery],
 ) -> Result<Vec<ListedPage>, Error> {
-    let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
-    let build_call = |queries| ReadPages { reader: caller, queries };
-    let replies = service.call_reachable_cells(items, build_call).await?;
+    let replies = queries.chunks(MAX_CALL_QUERY_COUNT).map(|queries| {
+        let items = queries.iter().map(|query| (query.conversation.get_home_cell(), *query));
+        service.call_reachable_cells(items, |queries| ReadPages { reader: caller, queries })
+    });
+    let replies = try_join_all(replies).await?.into_iter().flatten();
     let pages = queries.iter().zip(replies).map(async |(query, reply)| match reply {
         Some(Some(page)) => {
             let last_record = page.records.last().map_or(0, |(sequence, _)| *sequence);

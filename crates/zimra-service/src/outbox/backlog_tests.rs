@@ -246,7 +246,8 @@ fn erasure_follows_the_rate_of_a_slow_member_cell() {
         let rows =
             groups.iter().map(|&group| state.messaging.inboxes.get_row(member, group).unwrap());
         rows.map(|row| {
-            state.messaging.get_read_state(member, row).count_unread(MESSAGE_COUNT as u64)
+            zimra_social::messaging::get_read_state(&state, member, row)
+                .count_unread(MESSAGE_COUNT as u64)
         })
         .sum::<u64>()
     };

@@ -184,8 +184,10 @@ fn list_unread_rows(
 
     let build_row = |conversation: ConversationKey| {
         let (row, peer) = (inboxes.get_row(owner, conversation)?, conversation.find_peer(owner));
-        let (read_state, last_sequence) =
-            (state.messaging.get_read_state(owner, row), row.progress.last_sequence);
+        let (read_state, last_sequence) = (
+            zimra_social::messaging::get_read_state(state, owner, row),
+            row.progress.last_sequence,
+        );
         let first_sequence = first_sequences.get(&conversation).copied().unwrap_or(0);
         let first_sequence = first_sequence.max(read_state.read_sequence + 1);
         let (activity_position, new_sequences) =

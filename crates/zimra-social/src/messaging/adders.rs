@@ -3,6 +3,8 @@
 //! Without an entry it is the group's creator. The group's cell publishes an entry before the record of the
 //! addition, so the member's cell usually has it when the row appears. Otherwise the row changes with it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
 
@@ -63,23 +65,27 @@ impl Adders {
     }
 }
 
-/// Lists the unused rows of the account `index` whose initiator is `initiator`.
-pub(super) fn list_unused_rows(
+/// Returns the lowest `max_count` keys from `first_key` on of the unused rows of the account `index` whose
+/// initiator is `initiator`.
+pub(super) fn select_unused_rows(
     state: &CellState,
     index: u32,
     initiator: AccountKey,
-) -> impl Iterator<Item = RowKey> {
+    first_key: RowKey,
+    max_count: usize,
+) -> BTreeSet<RowKey> {
     let (adders, unused_rows) = (&state.messaging.adders, &state.messaging.inboxes.unused_rows);
-    let [first, last] =
-        [0, u32::MAX].map(|number| (index, RowKey::Group { creator: initiator, number }));
-    let created = unused_rows.range(first..=last).map(|(row_id, ())| row_id.1);
-    let added = adders.rows_by_adder.range((index, initiator, RowKey::FIRST)..);
-    let added =
-        added.map_while(move |(it, ())| ((it.0, it.1) == (index, initiator)).then_some(it.2));
-    let others = added.chain([RowKey::Direct { peer: initiator }]);
-    created
-        .filter(move |&key| !adders.rows.contains_key(&(index, key)))
-        .chain(others.filter(move |&key| unused_rows.contains_key(&(index, key))))
+    let [first, last] = [0, u32::MAX].map(|number| RowKey::Group { creator: initiator, number });
+    let created = unused_rows.range((index, first.max(first_key))..);
+    let created = created.map_while(|(&row_id, ())| (row_id <= (index, last)).then_some(row_id.1));
+    let added = adders.rows_by_adder.range((index, initiator, first_key)..);
+    let added = added.map_while(|(it, ())| ((it.0, it.1) == (index, initiator)).then_some(it.2));
+    let direct = Some(RowKey::Direct { peer: initiator }).filter(|&key| key >= first_key);
+    RowKey::select_lowest(
+        created.filter(|&key| !adders.rows.contains_key(&(index, key))),
+        direct.into_iter().chain(added).filter(|&key| unused_rows.contains_key(&(index, key))),
+        max_count,
+    )
 }
 
 /// Tells the cell of a member that `adder` has added it by the record `sequence`.

@@ -7,10 +7,10 @@ use zimra_protocol::api::Role;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
-    AppendAnnotation, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup, EraseWithEdits,
-    ExcludeWithheld, IntentId, LatePreview, MergeOwnMessages, NamesUpdate, Preview,
-    RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy, SetPositions, SetReadSharing,
-    StreamPass, StreamPassV1, UpdateRow, View,
+    AppendAnnotation, CheckRows, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup,
+    EraseWithEdits, ExcludeWithheld, IntentId, LatePreview, LogRequestEvents, MergeOwnMessages,
+    NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy,
+    SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -314,5 +314,7 @@ define_requests! {
         ExcludeWithheld -> (),
         MergeOwnMessages -> (),
         ConfirmAdditions -> (),
+        CheckRows -> (),
+        LogRequestEvents -> (),
     }
 }

@@ -25,9 +25,9 @@ pub(crate) struct Evictions {
 }
 
 impl Evictions {
-    /// Lists the evicted rows of the account `index`.
-    pub(super) fn list_keys(&self, index: u32) -> impl Iterator<Item = RowKey> {
-        let row_ids = self.rows.range((index, RowKey::FIRST)..).map(|(row_id, _)| *row_id);
+    /// Lists the evicted rows of the account `index`, from `first_key` on.
+    pub(super) fn list_keys(&self, index: u32, first_key: RowKey) -> impl Iterator<Item = RowKey> {
+        let row_ids = self.rows.range((index, first_key)..).map(|(row_id, _)| *row_id);
         row_ids.take_while(move |row_id| row_id.0 == index).map(|(_, key)| key)
     }
 

@@ -5,6 +5,7 @@
 //! whichever updates were lost, repeated or reordered before it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -83,7 +84,21 @@ impl Inboxes {
     /// Lists the conversations of `owner`, including the evicted ones.
     pub fn list_conversations(&self, owner: AccountKey) -> impl Iterator<Item = ConversationKey> {
         let keys = self.get_inbox(owner).rows.iter().map(|row| row.key);
-        keys.chain(self.evictions.list_keys(owner.index)).map(move |key| key.to_conversation(owner))
+        keys.chain(self.evictions.list_keys(owner.index, RowKey::FIRST))
+            .map(move |key| key.to_conversation(owner))
+    }
+
+    /// Returns the lowest `max_count` keys from `first_key` on of the rows of `owner`, including the evicted ones.
+    pub(super) fn select_keys(
+        &self,
+        owner: AccountKey,
+        first_key: RowKey,
+        max_count: usize,
+    ) -> BTreeSet<RowKey> {
+        let rows = &self.get_inbox(owner).rows;
+        let listed =
+            rows[rows.partition_point(|row| row.key < first_key)..].iter().map(|row| row.key);
+        RowKey::select_lowest(listed, self.evictions.list_keys(owner.index, first_key), max_count)
     }
 
     /// Lists the conversations of `owner` whose `activity_position` is above `position`.

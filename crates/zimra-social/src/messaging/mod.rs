@@ -36,6 +36,7 @@ mod reconciliation;
 mod refusals;
 mod request_changes;
 mod row;
+mod row_checks;
 mod row_settings;
 mod sends;
 mod series;
@@ -115,6 +116,7 @@ pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
 pub use refusals::{NewConversation, RefuseConversation, RequireAdmin, require_admin};
 pub(crate) use request_changes::RequestSnapshot;
 pub use row::{Row, RowRange};
+pub use row_checks::{CheckRows, LogRequestEvents, RowChecks};
 pub(crate) use row_settings::handle_block_changed;
 pub use row_settings::{
     RowSettings, SetContactPolicy, UpdateRow, build_status_finder, may_have_hidden_rows,
@@ -171,24 +173,26 @@ pub struct Messaging {
     /// Which rows are hidden or muted, and who may start a conversation.
     pub row_settings: RowSettings,
     pub(crate) adders: adders::Adders,
+    /// The rows that blocks, follows and contact policies have yet to change.
+    pub row_checks: RowChecks,
     pub(crate) invites: Table<ConversationKey, invites::StoredInvite>,
 }
 
 impl Messaging {
-    /// Returns which records of `row` are unread for `owner`, and what its peer has shared.
-    pub fn get_read_state(&self, owner: AccountKey, row: &Row) -> ReadState {
-        let mut state =
-            self.inboxes.exclusions.get_read_state((owner.index, row.key), row.read_sequence);
-        state.add_withheld(&self.inboxes.withheld, (owner.index, row.key));
-        state.peer_positions =
-            self.positions.get_peer_positions(owner, row.key.to_conversation(owner));
-        state
-    }
-
     /// Counts the table entries by which the cell recognizes repeated notices of deletions.
     pub fn count_deletion_entries(&self) -> usize {
         self.applied_deletions.count_entries() + self.applied_deletions_v2.count_entries()
     }
+}
+
+/// Returns which records of `row` are unread for `owner`, and what its peer has shared.
+pub fn get_read_state(state: &CellState, owner: AccountKey, row: &Row) -> ReadState {
+    let Messaging { inboxes, positions, .. } = &state.messaging;
+    let mut read_state =
+        inboxes.exclusions.get_read_state((owner.index, row.key), row.read_sequence);
+    withheld::add_withheld(state, owner, row, &mut read_state);
+    read_state.peer_positions = positions.get_peer_positions(owner, row.key.to_conversation(owner));
+    read_state
 }
 
 /// A change on which the holder acts.
@@ -401,6 +405,14 @@ pub(crate) fn apply_command(
             refusals::refuse_conversation(state, &command).map(Outcome::RefuseConversation)
         }
         Command::RequireAdmin(command) => require_admin(state, &command).map(Outcome::RequireAdmin),
+        Command::CheckRows(command) => {
+            row_checks::check_rows(state, command, effects);
+            Ok(Outcome::CheckRows(()))
+        }
+        Command::LogRequestEvents(command) => {
+            row_checks::log_request_events(state, command, effects);
+            Ok(Outcome::LogRequestEvents(()))
+        }
         Command::ExcludeWithheld(command) => {
             withheld::exclude_withheld(state, command, effects);
             Ok(Outcome::ExcludeWithheld(()))

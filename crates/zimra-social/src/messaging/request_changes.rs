@@ -2,49 +2,61 @@
 
 use std::collections::BTreeSet;
 
-use zimra_protocol::api::ConversationState;
+use zimra_protocol::api::{ContactPolicy, ConversationState};
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
-use super::adders::list_unused_rows;
+use super::adders::select_unused_rows;
 use super::build_status_finder;
 use super::row::RowKey;
+use super::row_checks::MAX_INLINE_ROW_COUNT;
 use crate::{CellState, Effects, Rules};
 
 /// The requests of one account before a command changes what their state follows from.
 pub(crate) struct RequestSnapshot {
     owner: AccountKey,
     initiator: Option<AccountKey>,
-    requests: BTreeSet<ConversationKey>,
+    policy: ContactPolicy,
+    /// It is `None` if more than [`MAX_INLINE_ROW_COUNT`] rows may be requests.
+    requests: Option<BTreeSet<ConversationKey>>,
 }
 
 impl RequestSnapshot {
     /// Collects the requests of the account `index`: those from `initiator`, or else all.
     pub(crate) fn from_state(state: &CellState, index: u32, initiator: Option<AccountKey>) -> Self {
         let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &state.messaging.inboxes);
+        let (policy, max_count) =
+            (state.messaging.row_settings.get_policy(index), MAX_INLINE_ROW_COUNT + 1);
         let keys = match initiator {
-            _ if state.clock.get_rules() < Rules::V0_7 => Vec::new(),
-            Some(account) => list_unused_rows(state, index, account).collect(),
+            _ if state.clock.get_rules() < Rules::V0_7 || policy == ContactPolicy::Everyone => {
+                BTreeSet::new()
+            }
+            Some(account) => select_unused_rows(state, index, account, RowKey::FIRST, max_count),
             None => {
-                let rows =
-                    inboxes.unused_rows.range((index, RowKey::FIRST)..(index + 1, RowKey::FIRST));
-                rows.map(|(row_id, ())| row_id.1).collect()
+                let rows = inboxes.unused_rows.range((index, RowKey::FIRST)..).take(max_count);
+                rows.map_while(|(row_id, ())| (row_id.0 == index).then_some(row_id.1)).collect()
             }
         };
-        let conversations = keys.into_iter().map(|key| key.to_conversation(owner));
         // Only a mute depends on the time.
         let find_status = build_status_finder(state, index, Timestamp(0));
-        let requests = conversations.filter(|&it| {
+        let requests = keys.iter().map(|key| key.to_conversation(owner)).filter(|&it| {
             let status = inboxes.get_row(owner, it).map(&find_status);
             status.is_some_and(|it| it.state == ConversationState::Request)
         });
-        Self { owner, initiator, requests: requests.collect() }
+        let requests = (keys.len() < max_count).then(|| requests.collect());
+        Self { owner, initiator, policy, requests }
     }
 
-    /// Changes each row that has become a request since the snapshot, or is none any more.
+    /// Changes each row that has become a request since the snapshot, or is none any more. If there may
+    /// be many, it leaves them to [`super::RowChecks`].
     pub(crate) fn mark_changed_rows(self, state: &mut CellState, effects: &mut Effects) {
-        let current = Self::from_state(state, self.owner.index, self.initiator);
-        for &conversation in self.requests.symmetric_difference(&current.requests) {
-            state.messaging.inboxes.mark_row_changed(self.owner, conversation, effects);
+        let Self { owner, initiator, policy, requests } = self;
+        let current = Self::from_state(state, owner.index, initiator);
+        if let Some((previous, current)) = requests.zip(current.requests) {
+            for &conversation in previous.symmetric_difference(&current) {
+                state.messaging.inboxes.mark_row_changed(owner, conversation, effects);
+            }
+        } else if initiator.is_some() || policy != current.policy {
+            state.messaging.row_checks.defer_requests(owner.index, initiator);
         }
     }
 }

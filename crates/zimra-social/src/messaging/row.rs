@@ -1,5 +1,7 @@
 //! [`Row`]: one conversation in an inbox.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, ConversationKey};
 
@@ -24,6 +26,16 @@ impl RowKey {
             }
             ConversationKey::Group { creator, number } => Some(Self::Group { creator, number }),
         }
+    }
+
+    /// Returns the lowest `max_count` of two ascending lists of keys, and reads only as many of each.
+    pub(super) fn select_lowest(
+        first: impl Iterator<Item = Self>,
+        second: impl Iterator<Item = Self>,
+        max_count: usize,
+    ) -> BTreeSet<Self> {
+        let keys = BTreeSet::from_iter(first.take(max_count).chain(second.take(max_count)));
+        keys.into_iter().take(max_count).collect()
     }
 
     pub(super) fn get_peer(self) -> Option<AccountKey> {

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{ContactPolicy, ConversationState, RowStatus};
 use zimra_protocol::{AccountKey, ConversationKey, Error, Timestamp};
 
-use super::adders::list_unused_rows;
 use super::request_changes::RequestSnapshot;
 use super::row::{Row, RowKey};
+use super::row_checks::{select_inline_groups, select_inline_requests};
 use super::unread::RowId;
-use super::withheld::{check_row, may_show_sender};
+use super::withheld::{has_withheld_senders, may_show_sender, replace_withheld};
 use super::{ChangeKind, SetReadSharing, create_not_found_error};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
@@ -166,7 +166,8 @@ pub(super) fn set_contact_policy(
 
 /// Makes `since` deliver the rows that `other` has started with the account `index`. The start or end
 /// of a block between the two changes their state, and the name of a peer. It also changes
-/// each group's title, last message and unread messages from `other`.
+/// each group's title, last message and unread messages from `other`. Beyond a few rows, it leaves
+/// that to [`super::RowChecks`].
 pub(crate) fn handle_block_changed(
     state: &mut CellState,
     index: u32,
@@ -177,16 +178,19 @@ pub(crate) fn handle_block_changed(
     if state.clock.get_rules() < Rules::V0_6 {
         return;
     }
-    let (owner, mut keys) = (AccountKey { cell: state.cell, index }, BTreeSet::new());
-    let conversations = state.messaging.inboxes.list_conversations(owner);
-    for group in Vec::from_iter(conversations.filter(|it| it.find_peer(owner).is_none())) {
-        let may_change_count = check_row(state, owner, group);
+    let (owner, has_blocks) =
+        (AccountKey { cell: state.cell, index }, has_withheld_senders(state, index));
+    let requests = select_inline_requests(state, index, other, is_own_block);
+    let mut keys =
+        BTreeSet::from_iter(requests.iter().copied().chain([RowKey::Direct { peer: other }]));
+    for group in
+        select_inline_groups(state, owner, other).into_iter().map(|it| it.to_conversation(owner))
+    {
+        let may_change_count = replace_withheld(state, owner, group, has_blocks);
         let may_show_other = |row: &Row| may_show_sender(state, owner, row, |it| it == other);
         let row = state.messaging.inboxes.get_row(owner, group);
         keys.extend(row.filter(|row| may_change_count || may_show_other(row)).map(|row| row.key));
     }
-    let requests = BTreeSet::from_iter(list_unused_rows(state, index, other));
-    keys.extend(requests.iter().copied().chain([RowKey::Direct { peer: other }]));
     let inboxes = &mut state.messaging.inboxes;
     for key in keys {
         // Only the blocker's requests change their state.

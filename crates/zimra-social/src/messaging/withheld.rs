@@ -2,7 +2,7 @@
 //!
 //! They are a second set of exclusions, which every change of the reader's blocks replaces. The reader's
 //! cell has the sender of most records as they arrive. The others are that set's recount, for which a
-//! read asks the group's cell.
+//! read asks the group's cell. In a large inbox, a [pass](super::row_checks) replaces them later.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, ConversationKey};
 
 use super::row::{Row, RowKey};
-use super::{Progress, find_record, find_summary, split_title};
+use super::{Progress, ReadState, find_record, find_summary, split_title};
 use crate::{CellState, Effects, Rules};
 
 /// The newest records of a row whose senders one command looks up.
@@ -39,6 +39,11 @@ pub fn hash_senders(senders: &[AccountKey]) -> [u8; 16] {
     hash_value(&senders)
 }
 
+/// Returns whether a block withholds anybody's messages from the account `index`.
+pub(super) fn has_withheld_senders(state: &CellState, index: u32) -> bool {
+    state.publishing.blocks.list_withheld_senders(index).next().is_some()
+}
+
 /// Returns the last record of the row of `owner` if that is a group in which a block may withhold records.
 pub(super) fn find_checked_sequence(
     state: &CellState,
@@ -47,7 +52,7 @@ pub(super) fn find_checked_sequence(
 ) -> Option<u64> {
     if matches!(conversation, ConversationKey::Direct(..))
         || state.clock.get_rules() < Rules::V0_6
-        || state.publishing.blocks.list_withheld_senders(owner.index).next().is_none()
+        || !has_withheld_senders(state, owner.index)
     {
         return None;
     }
@@ -68,43 +73,80 @@ pub(super) fn check_new_records(
     checked_sequence: u64,
 ) -> bool {
     let Some(&row) = state.messaging.inboxes.get_row(owner, conversation) else { return false };
-    let mut unchecked = checked_sequence.max(row.read_sequence) + 1..row.progress.last_sequence + 1;
-    let mut has_withheld = false;
-    for sequence in unchecked.clone().rev().take(MAX_LOOKUP_COUNT) {
-        let Some(is_withheld) = find_withholding(state, owner, &row, sequence) else { break };
-        if is_withheld {
-            state
-                .messaging
-                .inboxes
-                .withheld
-                .set_bits((owner.index, row.key), sequence..sequence + 1);
-        }
-        (unchecked.end, has_withheld) = (sequence, has_withheld || is_withheld);
+    let is_withheld = |sender| state.publishing.blocks.is_withheld(owner.index, sender);
+    let (sequences, unchecked) = search_senders(state, owner, &row, checked_sequence, is_withheld);
+    let (row_id, withheld) = ((owner.index, row.key), &mut state.messaging.inboxes.withheld);
+    for &sequence in &sequences {
+        withheld.set_bits(row_id, sequence..sequence + 1);
     }
-    state.messaging.inboxes.withheld.extend_recount((owner.index, row.key), unchecked.clone());
-    has_withheld || !unchecked.is_empty()
+    withheld.extend_recount(row_id, unchecked.clone());
+    !sequences.is_empty() || !unchecked.is_empty()
 }
 
-/// Returns whether the record `sequence` is unread and withheld, or `None` if the cell lacks its sender.
-fn find_withholding(
+/// Searches the newest unread records of `row` after `checked_sequence`, until the cell lacks a sender.
+/// Returns those whose sender `is_selected`, and the records that it has not searched.
+fn search_senders(
     state: &CellState,
     owner: AccountKey,
     row: &Row,
-    sequence: u64,
-) -> Option<bool> {
-    if !state.messaging.inboxes.is_unread(owner, row, sequence) {
-        return Some(false);
+    checked_sequence: u64,
+    is_selected: impl Fn(AccountKey) -> bool,
+) -> (Vec<u64>, Range<u64>) {
+    let mut unchecked = checked_sequence.max(row.read_sequence) + 1..row.progress.last_sequence + 1;
+    let (conversation, mut sequences) = (row.key.to_conversation(owner), Vec::new());
+    for sequence in unchecked.clone().rev().take(MAX_LOOKUP_COUNT) {
+        if state.messaging.inboxes.is_unread(owner, row, sequence) {
+            let progress = Progress { last_sequence: sequence, ..row.progress };
+            let Some(record) = find_record(state, conversation, progress) else { break };
+            sequences.extend(is_selected(record.sender).then_some(sequence));
+        }
+        unchecked.end = sequence;
     }
-    let progress = Progress { last_sequence: sequence, ..row.progress };
-    let record = find_record(state, row.key.to_conversation(owner), progress)?;
-    Some(state.publishing.blocks.is_withheld(owner.index, record.sender))
+    (sequences, unchecked)
+}
+
+/// Returns whether an unread message of `row` may be from a sender that `is_selected`.
+pub(super) fn may_count_sender(
+    state: &CellState,
+    owner: AccountKey,
+    row: &Row,
+    is_selected: impl Fn(AccountKey) -> bool,
+) -> bool {
+    let (sequences, unchecked) = search_senders(state, owner, row, 0, is_selected);
+    !sequences.is_empty() || !unchecked.is_empty()
+}
+
+/// Adds the withheld messages of `row` to `read_state`: the stored ones, or else those that
+/// [`check_row`] would store.
+pub(super) fn add_withheld(
+    state: &CellState,
+    owner: AccountKey,
+    row: &Row,
+    read_state: &mut ReadState,
+) {
+    let row_id = (owner.index, row.key);
+    if !state.messaging.row_checks.is_outdated(row_id) {
+        read_state.add_withheld(&state.messaging.inboxes.withheld, row_id);
+    } else if row.key.get_peer().is_none() && has_withheld_senders(state, owner.index) {
+        let is_withheld = |sender| state.publishing.blocks.is_withheld(owner.index, sender);
+        let (sequences, unchecked) = search_senders(state, owner, row, 0, is_withheld);
+        sequences.into_iter().for_each(|it| read_state.exclude_sequence(it));
+        read_state.unchecked_sequences = Some(unchecked).filter(|it| !it.is_empty());
+    }
 }
 
 /// Replaces the withheld messages of a row after a change of blocks. Returns whether it had any, or may have any.
-pub(super) fn check_row(
+fn check_row(state: &mut CellState, owner: AccountKey, conversation: ConversationKey) -> bool {
+    let has_blocks = find_checked_sequence(state, owner, conversation).is_some();
+    replace_withheld(state, owner, conversation, has_blocks)
+}
+
+/// Like [`check_row`], for a group. `has_blocks` is the result of [`has_withheld_senders`].
+pub(super) fn replace_withheld(
     state: &mut CellState,
     owner: AccountKey,
     conversation: ConversationKey,
+    has_blocks: bool,
 ) -> bool {
     let inboxes = &mut state.messaging.inboxes;
     // An evicted row is checked from its start when it returns.
@@ -112,8 +154,7 @@ pub(super) fn check_row(
         state.clock.get_rules() >= Rules::V0_7 || inboxes.get_row(owner, conversation).is_some()
     });
     let had_withheld = key.is_some_and(|key| inboxes.withheld.remove_row((owner.index, key)));
-    let has_withheld = find_checked_sequence(state, owner, conversation).is_some()
-        && check_new_records(state, owner, conversation, 0);
+    let has_withheld = has_blocks && check_new_records(state, owner, conversation, 0);
     had_withheld || has_withheld
 }
 

@@ -20,6 +20,7 @@ mod harassment;
 mod identities;
 mod intents;
 mod invites;
+mod large_inboxes;
 mod late_calls;
 mod lists;
 mod model;

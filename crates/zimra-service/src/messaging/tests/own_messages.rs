@@ -107,11 +107,12 @@ fn counts_are_exact_and_need_no_recount_under_lost_and_reordered_messages() {
                     cluster.block_on(join_all(requests.iter().map(|it| cluster.send_request(it))));
                 }
             }
-            let messaging = &cluster.get_state(user.key.cell).messaging;
+            let state = cluster.get_state(user.key.cell);
+            let messaging = &state.messaging;
             assert_eq!(messaging.inboxes.get_recount(user.key, group), None, "seed {seed}");
             let row = messaging.inboxes.get_row(user.key, group).unwrap();
-            let count =
-                messaging.get_read_state(user.key, row).count_unread(row.progress.last_sequence);
+            let count = zimra_social::messaging::get_read_state(&state, user.key, row)
+                .count_unread(row.progress.last_sequence);
             rows.push((user, row.read_sequence + 1..=row.progress.last_sequence, count));
         }
         cluster.set_network_faults(NetworkFaults::default());
@@ -145,7 +146,7 @@ fn admin_reads_its_deletion_of_an_unread_message_in_the_count() {
     let state = cluster.get_state(admin.key.cell);
     let group = cluster.get_access_service().shared.cipher.decrypt_conversation(id).unwrap();
     let row = state.messaging.inboxes.get_row(admin.key, group).unwrap();
-    assert_eq!(state.messaging.get_read_state(admin.key, row).count_unread(4), 2);
+    assert_eq!(zimra_social::messaging::get_read_state(&state, admin.key, row).count_unread(4), 2);
 }
 
 #[test]
