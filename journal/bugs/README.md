@@ -114,6 +114,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
 - [The blocks of an account with many groups stopped its cell (limit-1)](blocks-visited-every-group.md)
 - [A list of long, edited messages exceeded a frame (limit-3, chat-7)](list-reply-exceeded-a-frame.md)
+- [A list cost its rows times the account's blocks (limit-4)](list-cost-rows-times-blocks.md)
 - [Merged notices formed a log entry that no link carried (limit-6)](notices-exceeded-a-frame.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)
 - [Every send of an old conversation needed the peer's cell](every-send-needed-the-peers-cell.md)

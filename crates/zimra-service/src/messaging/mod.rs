@@ -92,8 +92,8 @@ use pages::{Page, ReadPages};
 use positions::PositionsUpdate;
 use recounts::BuildRecount;
 use views::{ReportedView, commit_view};
-use withheld::FindWithheld;
 pub(crate) use withheld::exclude_withheld;
+use withheld::{FindWithheld, ListSenders};
 use zimra_social::messaging::Admission;
 
 #[derive(Default)]
@@ -145,6 +145,7 @@ define_cell_calls! {
         StoreDetachedMessage -> Box<(StoredMessage, PendingRecords)> =
             Box::pin(messages::store_detached_message(service, call)).await,
         MergeOwnMessages -> () = service.propose_command(cell, call.clone()).await,
+        ListSenders -> (Vec<(u64, AccountKey)>, u64) = Box::pin(recounts::read_live_messages(service, &call.0)).await,
     }
 }
 

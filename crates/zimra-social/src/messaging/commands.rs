@@ -8,9 +8,9 @@ use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
     AppendAnnotation, CheckRows, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup,
-    EraseWithEdits, ExcludeWithheld, IntentId, LatePreview, LogRequestEvents, MergeOwnMessages,
-    NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent, SetContactPolicy,
-    SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
+    EraseWithEdits, ExcludeBySender, ExcludeWithheld, IntentId, LatePreview, LogRequestEvents,
+    MergeOwnMessages, NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent,
+    SetContactPolicy, SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -316,5 +316,6 @@ define_requests! {
         ConfirmAdditions -> (),
         CheckRows -> (),
         LogRequestEvents -> (),
+        ExcludeBySender -> (),
     }
 }

@@ -134,7 +134,9 @@ pub use titles::split_title;
 pub use unread::ReadState;
 pub use view::{Progress, View, get_view};
 pub(crate) use withheld::migrate_blocks;
-pub use withheld::{ExcludeWithheld, hash_senders, is_check_deferred, list_deferred_checks};
+pub use withheld::{
+    ExcludeBySender, ExcludeWithheld, hash_senders, is_check_deferred, list_deferred_checks,
+};
 
 use self::applied_numbers::AppliedNumbers;
 use crate::outbox::DeliveryClass;
@@ -412,6 +414,10 @@ pub(crate) fn apply_command(
         Command::LogRequestEvents(command) => {
             row_checks::log_request_events(state, command, effects);
             Ok(Outcome::LogRequestEvents(()))
+        }
+        Command::ExcludeBySender(command) => {
+            withheld::exclude_by_sender(state, command, effects);
+            Ok(Outcome::ExcludeBySender(()))
         }
         Command::ExcludeWithheld(command) => {
             withheld::exclude_withheld(state, command, effects);

@@ -34,6 +34,28 @@ pub struct ExcludeWithheld {
     pub withheld_sequences: Vec<u64>,
 }
 
+/// Like [`ExcludeWithheld`], with the sender of each message. The account's current blocks select among them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExcludeBySender {
+    /// The account.
+    pub index: u32,
+    /// The group.
+    pub conversation: ConversationKey,
+    /// The records that were read.
+    pub sequences: Range<u64>,
+    /// The number and sender of others' live messages among `sequences`.
+    pub messages: Vec<(u64, AccountKey)>,
+}
+
+impl ExcludeBySender {
+    /// Lists the numbers of the messages that the blocks of `state` withhold.
+    pub fn list_withheld(&self, state: &CellState) -> Vec<u64> {
+        let messages = self.messages.iter();
+        let withheld = messages.filter(|it| state.publishing.blocks.is_withheld(self.index, it.1));
+        withheld.map(|it| it.0).collect()
+    }
+}
+
 /// Identifies a result of [`crate::publishing::Blocks::list_withheld_senders`].
 pub fn hash_senders(senders: &[AccountKey]) -> [u8; 16] {
     hash_value(&senders)
@@ -243,10 +265,31 @@ pub(super) fn exclude_withheld(
     let ExcludeWithheld { index, conversation, senders_hash, sequences, withheld_sequences } =
         command;
     let senders = Vec::from_iter(state.publishing.blocks.list_withheld_senders(index));
-    let inboxes = &mut state.messaging.inboxes;
-    let owner = AccountKey { cell: state.cell, index };
-    let row = inboxes.get_row(owner, conversation);
-    let Some(&row) = row.filter(|_| hash_senders(&senders) == senders_hash) else { return };
+    if hash_senders(&senders) == senders_hash {
+        store_check(state, (index, conversation), sequences, withheld_sequences, effects);
+    }
+}
+
+pub(super) fn exclude_by_sender(
+    state: &mut CellState,
+    command: ExcludeBySender,
+    effects: &mut Effects,
+) {
+    let withheld_sequences = command.list_withheld(state);
+    let ExcludeBySender { index, conversation, sequences, .. } = command;
+    store_check(state, (index, conversation), sequences, withheld_sequences, effects);
+}
+
+/// Records that `withheld_sequences` are all that the current blocks withhold of `sequences`.
+fn store_check(
+    state: &mut CellState,
+    (index, conversation): (u32, ConversationKey),
+    sequences: Range<u64>,
+    withheld_sequences: Vec<u64>,
+    effects: &mut Effects,
+) {
+    let (owner, inboxes) = (AccountKey { cell: state.cell, index }, &mut state.messaging.inboxes);
+    let Some(&row) = inboxes.get_row(owner, conversation) else { return };
     let (row_id, withheld) = ((index, row.key), &mut inboxes.withheld);
     for sequence in withheld_sequences.into_iter().filter(|&it| it > row.read_sequence) {
         withheld.set_bits(row_id, sequence..sequence + 1);

@@ -197,3 +197,34 @@ fn full_page_of_the_longest_edited_messages_of_one_cell_is_complete() {
     let rows = member.list_conversations(SyncPosition::Newest, 200).items;
     assert_eq!(rows.iter().filter(|it| it.last_message.is_some()).count(), 200);
 }
+
+#[test]
+fn list_of_an_account_with_the_most_blocks_is_exact_on_a_slow_link() {
+    use zimra_protocol::AccountKey;
+    use zimra_social::publishing::SetBlocked;
+    let cluster = create_cluster();
+    let (admin, reader, _) = create_far_group(&cluster);
+    let sender = TestUser::sign_up(&cluster, "chidi", LAGOS);
+    let (cell, now) = (reader.key.cell, cluster.get_time().wall);
+    let blocks = (1..zimra_protocol::limits::MAX_FOLLOWED_ACCOUNTS as u32).map(|it| {
+        let (blocker_index, target) = (reader.key.index, AccountKey { cell, index: 1000 + it });
+        let command =
+            SetBlocked { blocker_index, target, is_blocked: true, fingerprint: None, now };
+        cluster.get_holder(cell).propose_command(cell, command)
+    });
+    cluster.block_on(futures::future::try_join_all(blocks)).unwrap();
+    for _ in 0..5 {
+        let id = admin.create_conversation(&[reader, sender], Some("Group")).unwrap();
+        for user in [sender, admin] {
+            user.send_text(id, "text").unwrap();
+        }
+    }
+    cluster.advance_time(DELIVERY_TIME);
+    reader.set_blocked(sender, true);
+    // A call with all blocks would time out.
+    cluster.set_link_rate(10_000);
+    assert_eq!(count_unread(&list_rows(reader).0), 5);
+    cluster.advance_time(DELIVERY_TIME);
+    admin.set_cell_reachable(false);
+    assert_eq!(count_unread(&list_rows(reader).0), 5);
+}
