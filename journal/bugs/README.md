@@ -96,6 +96,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Conversations and groups
 
+- [An unacknowledged message counted as unread for its sender](own-message-was-unread.md)
+- [The erasure of a deleted account restored its replaced text and reactions](erasure-restored-replaced-annotations.md)
+- [Two observations about blocks that break no promise](conversation-leads-without-a-change.md)
 - [An edit revealed its message to a later member](edit-revealed-an-earlier-message.md)
 - [A member who was added again saw a replaced text](rejoined-member-missed-annotations.md)
 - [A list showed the original text after the takedown of an edit](list-lost-the-previous-edit.md)

@@ -15,6 +15,9 @@ So did the notice for a new peer of an account that had ever been renamed.
 
 Each rejected option but the last can omit a row, which is worse than repeating one.
 
-**Open.** If one notice covered two renames, and the next holder repeats the first alone, the row comes once more. So do notices that 0.5.0 had not settled.
+**Two merged renames (W13).** If one notice covered both, and the next holder repeated the first alone, the row came once more. A notice now takes the number of its topic's last entry, which
+costs a pass over the later entries of the queue. `since_repeats_no_row_when_the_first_of_two_merged_renames_is_sent_again` fails without that.
+
+**Open.** The row comes once more for a notice that 0.5.0 had not settled, which has no number.
 
 **Test.** `since_repeats_no_row_when_the_next_holder_repeats_a_notice_of_names` fails without the fix.

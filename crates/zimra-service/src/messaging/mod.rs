@@ -14,6 +14,7 @@ mod change_archive;
 mod conversations;
 mod deletions;
 mod edit_filter;
+mod erasure_order;
 mod event_batch;
 mod events;
 mod groups;

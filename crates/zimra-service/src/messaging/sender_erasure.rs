@@ -16,11 +16,12 @@ use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
 use zimra_social::messaging::{
-    ChangeGroup, EraseMessage, GroupChange, MergeNames, NamesUpdate, get_view, is_erasable,
+    ChangeGroup, EraseMessage, GroupChange, MergeNames, NamesUpdate, get_view,
     list_cells_with_stale_names,
 };
 use zimra_social::publishing::CloseDirect;
 
+use super::erasure_order::{Erasure, list_erasures};
 use crate::Service;
 use crate::accounts::{IsDeleted, check_erasure_backlog};
 use crate::outbox::check_spare_capacity;
@@ -74,22 +75,19 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
     let (ranges, has_more) =
         view.select_page(MessageRange::Before(end_sequence), MAX_PAGE_ITEMS.into());
     let mut next_sequence = ranges.first().filter(|_| has_more).map_or(0, |range| *range.start());
-    let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
-    let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
-    let messages = records.filter(|(_, record)| record.sender == sender && is_erasable(record));
-    let sequences = Vec::from_iter(messages.map(|(sequence, _)| sequence));
+    let records = list_erasures(service, (conversation, sender), view, ranges).await?;
     let mut erasures = Vec::new();
-    for (index, step) in sequences.rchunks(step_length).enumerate() {
+    for (index, step) in records.chunks(step_length).enumerate() {
         if index > 0 && end < deadline {
             service.host.sleep_until(end).await;
         }
         if index > 0 && (end >= deadline || admit_step().await.is_err()) {
-            next_sequence = step[step.len() - 1] + 1;
+            next_sequence = step[0].newest_sequence + 1;
             break;
         }
         end = end + UPDATE_INTERVAL * call_count * (step.len() * inbox_count) as u32;
         let now = service.host.get_time().wall;
-        erasures.extend(step.iter().map(|&sequence| {
+        erasures.extend(step.iter().map(|&Erasure { sequence, .. }| {
             service.propose_command(cell, EraseMessage { conversation, sequence, now })
         }));
     }

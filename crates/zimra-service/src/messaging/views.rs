@@ -5,7 +5,7 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey, Error};
 use zimra_social::messaging::{
     MergeOwnMessages, MergePage, MergeSend, MergeView, PendingRecords, Preview, View, get_view,
 };
-use zimra_social::{CellClock, CellState};
+use zimra_social::{CellClock, CellState, Rules};
 
 use super::Membership;
 use super::revealed_tombstones::record_tombstones;
@@ -55,7 +55,7 @@ pub(super) fn find_pending(
 
 /// Returns whether every satellite knows [`MergeOwnMessages`], and the call that it follows in a send.
 pub(super) fn can_merge_own_messages(service: &Service) -> bool {
-    service.host.get_slots().get_release() >= 7
+    service.get_cluster_rules() >= Rules::V0_7
 }
 
 /// Commits `report` to the caller's inbox. The records `excluded_sequences` are no live messages.

@@ -260,6 +260,18 @@ pub(super) fn handle_row_changes(
     }
 }
 
+/// A notice has the current names, and so covers the later entries of its topic. It takes the last one's
+/// number, which is then the same however a holder merges them.
+fn find_latest_number(state: &CellState, topic: Topic, version: u64) -> u64 {
+    if version < FIRST_NUMBER || !matches!(topic, Topic::Names(_, None)) {
+        return version;
+    }
+    let entries =
+        state.outbox.get_queue(topic.get_delivery_class()).list_entries(version - FIRST_NUMBER);
+    let entries = entries.filter(|entry| entry.1 == outbox::Topic::Messaging(topic));
+    entries.fold(version, |latest, entry| latest.max(entry.2))
+}
+
 /// Returns the notices of `topic` up to `version` if that is about names, for all of its cells or only
 /// for `destination`.
 pub fn build_names_notices(
@@ -278,6 +290,7 @@ pub fn build_names_notices(
         ),
         _ => return Vec::new(),
     };
+    let version = find_latest_number(state, topic, version);
     let build_notice = |cell| {
         let update = NamesUpdate::from_state(state, index, cell);
         let peers = state.messaging.inboxes.list_peers(update.account, cell);

@@ -81,6 +81,28 @@ fn unacknowledged_messages_are_not_unread_if_the_newest_is_deleted() {
 }
 
 #[test]
+fn unacknowledged_message_is_not_unread_if_the_next_holder_finds_it_archived() {
+    let cluster = create_cluster_with(|config| config.archive_tail_age_s = 0);
+    let (admin, member, id, group) = create_detached_row(&cluster);
+    member.set_cell_reachable(false);
+    store_unacknowledged(member, group);
+    // A long message makes the tail due at once.
+    admin.send_text(id, &"x".repeat(zimra_protocol::limits::MAX_TEXT_BYTES)).unwrap();
+    cluster.block_on(cluster.get_holder(admin.key.cell).archive_cell(admin.key.cell)).unwrap();
+    {
+        let state = cluster.get_state(admin.key.cell);
+        assert_eq!(state.streams.get_archived_sequence(group.into()), 3);
+        let queue = state.outbox.get_queue(zimra_social::outbox::DeliveryClass::Interactive);
+        assert_eq!(queue.list_backlog_destinations().count(), 0, "the notice has failed already");
+    }
+    cluster.move_lease(admin.key.cell);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    member.set_cell_reachable(true);
+    cluster.advance_time(30 * DELIVERY_TIME);
+    assert_eq!(get_numbers(member), (3, 0, 1));
+}
+
+#[test]
 fn counts_are_exact_and_need_no_recount_under_lost_and_reordered_messages() {
     for seed in 0..12 {
         let cluster = create_cluster_with(|config| config.archive_tail_age_s = 4);

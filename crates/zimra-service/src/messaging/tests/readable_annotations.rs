@@ -8,7 +8,7 @@ use super::annotations::{
 };
 use super::*;
 use crate::messaging::{TakeDownMessage, take_down_message};
-use crate::testing::user::LIMA;
+use crate::testing::user::{LIMA, PASSWORD};
 
 fn set_membership(admin: TestUser, conversation_id: ConversationId, member: TestUser, is_in: bool) {
     let account_id = member.id;
@@ -156,5 +156,30 @@ fn list_shows_the_previous_edit_after_the_takedown_of_the_latest() {
             assert_eq!([near, far].map(|it| describe_row(it).0), ["first"; 2]);
             far.execute(build_reaction(id, 1, "🎉")).unwrap();
         }
+    }
+}
+
+#[test]
+fn erasure_of_a_deleted_account_restores_no_replaced_text_or_reaction() {
+    let cluster = create_cluster();
+    let (admin, member, id) = create_far_group(&cluster);
+    admin.send_text(id, "kept").unwrap();
+    member.send_text(id, "replaced").unwrap();
+    for (text, emoji) in [("first", "👎"), ("second", "🎉"), ("latest", "")] {
+        (0..250).for_each(|_| drop(admin.send_text(id, "filler").unwrap()));
+        member.execute(build_edit(id, 2, text)).unwrap();
+        member.execute(build_reaction(id, 1, emoji)).unwrap();
+    }
+    member.delete_account(PASSWORD).unwrap();
+    let mut texts = Vec::new();
+    for _ in 0..300 {
+        let (page, _) = admin.list_page(id, MessageRange::After(0), 2).unwrap();
+        texts.push(Vec::from_iter(page.iter().map(describe_message)).join(" "));
+        cluster.advance_time(DELIVERY_TIME / 100);
+    }
+    texts.dedup();
+    assert_eq!(texts, ["kept latest", "kept Deleted"]);
+    for sequence in [253, 254, 505, 506, 757, 758] {
+        assert_eq!(describe_record(admin, id, sequence), "DeletedAnnotation");
     }
 }

@@ -151,3 +151,30 @@ fn since_repeats_no_row_when_the_next_holder_repeats_a_notice_of_names() {
         }
     }
 }
+
+#[test]
+fn since_repeats_no_row_when_the_first_of_two_merged_renames_is_sent_again() {
+    use zimra_social::messaging::{Topic, build_names_notices};
+    use zimra_social::outbox::{self, ApplyNotices, DeliveryClass};
+    let cluster = create_cluster();
+    let (reader, peer, _) = create_far_pair(&cluster);
+    peer.set_cell_reachable(false);
+    for name in ["First", "Second"] {
+        peer.execute(AccountRequest::UpdateProfile { display_name: Some(name.into()), bio: None })
+            .unwrap();
+    }
+    let notices = {
+        let (state, topic) = (cluster.get_state(peer.key.cell), Topic::Names(peer.key.index, None));
+        let entries = state.outbox.get_queue(DeliveryClass::Bulk).list_entries(0);
+        let entries = entries.filter(|it| it.1 == outbox::Topic::Messaging(topic) && it.2 > 0);
+        Vec::from_iter(entries.flat_map(|it| build_names_notices(&state, topic, it.2, None)))
+    };
+    // The notice of the second entry covers the first, which the next holder sends alone.
+    let row_counts = notices.into_iter().rev().map(|(cell, notice)| {
+        let cursor = reader.list_conversations(SyncPosition::Newest, 20).since_cursor;
+        let command = ApplyNotices(vec![notice]);
+        cluster.block_on(cluster.get_holder(cell).propose_command(cell, command)).unwrap();
+        reader.list_conversations(SyncPosition::Since(cursor), 20).items.len()
+    });
+    assert_eq!(Vec::from_iter(row_counts), [1, 0]);
+}
