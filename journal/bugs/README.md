@@ -166,6 +166,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [One crash made a post's counts disappear](crash-hid-counts.md)
 - [A deleted account's likes left the counts late](deleted-likes-left-late.md)
 - [A failover skipped a round of notifications](failover-skipped-a-round.md)
+- [A failed expansion made live posts look deleted](failed-expansion-looked-deleted.md)
+- [A feed showed an earlier name than a post by id](feed-showed-an-earlier-name.md)
+- [Pages of followers repeated, and never ended](follower-pages-never-ended.md)
 - [Late turns starved the delivery of acknowledged posts](fan-out-starved-by-late-turns.md)
 - [Feed loads were shed while their batch was unused](feed-loads-shed-despite-quota.md)
 - [A follow counted deleted posts among its 20](follow-counted-deleted-posts.md)

@@ -26,12 +26,19 @@ pub(super) struct PageLimits(FxHashMap<SessionId, PageLimit>);
 impl PageLimits {
     /// Records that `request` has timed out while its connection carried a slow frame.
     pub(super) fn record_timeout(&mut self, request: &mut Request, now: MonotonicTime) {
-        let Some((session_id, limit)) = find_limit(request) else { return };
+        let item_count = match &request.operation {
+            // It fetches what a page refers to, so a shorter page shortens it too.
+            Operation::Post(PostRequest::GetPosts { post_ids }) => {
+                Some(post_ids.len().max(1) as u32)
+            }
+            _ => find_limit(request).map(|(_, limit)| *limit),
+        };
+        let Some((token, limit)) = request.token.zip(item_count) else { return };
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, limit| now < limit.expires_at);
         }
         let item_count = limit.div_ceil(DECREASE_FACTOR);
-        self.0.insert(session_id, PageLimit { item_count, expires_at: now + LIMIT_DURATION });
+        self.0.insert(token.session_id, PageLimit { item_count, expires_at: now + LIMIT_DURATION });
     }
 
     /// Lowers the `limit` of `request` to that of its session.

@@ -52,7 +52,7 @@ use cache::PostCache;
 pub(crate) use feed::{prefetch_reader, try_handle_request};
 pub(crate) use fetch::commit_heads;
 use fetch::{CommitHeads, FetchParent, FetchPosts, FetchedParent, FetchedPost, SharedFetch};
-use followers::ListCellFollowers;
+use followers::{ListCellFollowers, ListRankedFollowers};
 use likes::LikeUpdate;
 pub(crate) use likes::list_likes;
 use lists::{PostPage, ReadPostPage};
@@ -212,7 +212,8 @@ pub(crate) async fn handle_request(
 define_cell_calls! {
     Publishing(service, cell, call) {
         FetchPosts -> Vec<FetchedPost> = fetch::read_local_posts(service, cell, &call.0).await,
-        ListCellFollowers -> Vec<(u64, AccountKey)> = followers::list_cell_followers(service, cell, call),
+        ListCellFollowers -> Vec<(u64, AccountKey)> =
+            followers::list_cell_followers(service, cell, call, zimra_social::Rules::V0_6),
         ReadHead -> AuthorHead = lists::read_head(service, call.0),
         ReadPostPage -> PostPage = lists::read_post_page(service, call).await,
         ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await,
@@ -224,6 +225,8 @@ define_cell_calls! {
         ReadPostTime -> Option<zimra_protocol::Timestamp> =
             reply_removal::read_post_time(service, call).await,
         ShowCounts -> Vec<PostCounts> = shown_counts::show_counts(service, cell, call).await,
+        ListRankedFollowers -> Vec<(u64, AccountKey)> =
+            followers::list_cell_followers(service, cell, &call.0, zimra_social::Rules::V0_7),
     }
 }
 

@@ -144,7 +144,10 @@ async fn read_posts(
                 revision = revision.max(confirmations.find_revision((reader.cell, post), now)?);
                 confirmed_revisions.push((post.author, revision));
             }
-            let revision = revision.max(get_peer_revision(&state, post.author));
+            let peer_revision = get_peer_revision(&state, post.author);
+            // The feed would go on to show an earlier name, until a fetch commits the author's head.
+            (!source.is_some_and(|it| it.is_active && it.revision < peer_revision)).then_some(())?;
+            let revision = revision.max(peer_revision);
             let (mut cache, version) =
                 (service.publishing.cache.borrow_mut(), PostVersion { post, revision });
             if needs_counts {

@@ -85,7 +85,7 @@ async fn list_conversations(
     };
     let page: SyncPage<api::Conversation> = caller.clone().execute(request).await?;
     let mut page = SyncList::from(page);
-    super::expansion::expand_rows(caller, &expansion, &mut page.items).await;
+    super::expansion::expand_rows(caller, &expansion, &mut page.items).await?;
     Ok(Json(page))
 }
 

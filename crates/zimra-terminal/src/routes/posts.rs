@@ -88,7 +88,7 @@ async fn get_post(
 ) -> Result<Json<Post>> {
     let mut post =
         caller.clone().execute::<api::Post>(PostRequest::GetPost { post_id }).await?.into();
-    expand_posts(caller, &expansion, std::slice::from_mut(&mut post)).await;
+    expand_posts(caller, &expansion, std::slice::from_mut(&mut post)).await?;
     Ok(Json(post))
 }
 
@@ -169,7 +169,7 @@ async fn get_feed(
     let request =
         PostRequest::GetFeed { position: query.get_position()?, limit: query.get_limit() };
     let mut page = Feed::from(caller.clone().execute::<api::FeedPage>(request).await?);
-    expand_posts(caller, &expansion, &mut page.items).await;
+    expand_posts(caller, &expansion, &mut page.items).await?;
     Ok(Json(page))
 }
 
@@ -179,6 +179,6 @@ async fn request_posts(
     expansion: &ExpandQuery,
 ) -> Result<Json<List<Post>>> {
     let mut page = List::from(caller.clone().execute::<Page<api::Post>>(request).await?);
-    expand_posts(caller, expansion, &mut page.items).await;
+    expand_posts(caller, expansion, &mut page.items).await?;
     Ok(Json(page))
 }

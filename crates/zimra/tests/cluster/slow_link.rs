@@ -10,7 +10,7 @@ use zimra_protocol::limits::MAX_TEXT_BYTES;
 
 use crate::events::EventReader;
 use crate::harness::{Environment, LAGOS, SATELLITE_COUNT, copy_directory};
-use crate::http::{User, get_text};
+use crate::http::{User, get_text, read_json};
 
 const PACKET_BYTES: usize = 1400;
 /// The handshake and the stream's first frame are not throttled.
@@ -71,4 +71,19 @@ fn stream_delivers_an_event_that_takes_longer_than_the_ping_timeout() {
     let text = "a".repeat(MAX_TEXT_BYTES);
     sender.post(&path, "1", json!({"text": text}));
     assert_eq!(reader.read_event("message")["text"], text);
+}
+
+#[test]
+fn original_that_outlasts_its_timeout_does_not_look_deleted() {
+    let environment = Environment::new();
+    let cluster = environment.start_cluster("--time-scale 0.001");
+    let mut user = User::sign_up(&cluster, "ada");
+    let post = user.post("/v1/posts", "0", json!({"text": "a".repeat(MAX_TEXT_BYTES)}));
+    let repost = user.post("/v1/posts", "1", json!({"repost_of": post["post_id"]}));
+    let proxy = start_proxy(&environment);
+    let terminal = proxy.start_terminal(LAGOS);
+    user.set_terminal(&terminal);
+    let path = format!("/v1/posts/{}?expand=true", get_text(&repost, "post_id"));
+    let body = read_json(&mut user.send_raw_request("GET", &path, &[], ""));
+    assert!(body["status"] == 503 || body["original"]["text"] == post["text"], "{body}");
 }

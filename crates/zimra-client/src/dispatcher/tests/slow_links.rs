@@ -10,8 +10,16 @@ use crate::dispatcher::{Command, Reply};
 
 /// Asks for a feed page of `limit` posts, and returns the `limit` that the satellite gets.
 fn request_feed(harness: &mut Harness, limit: u32, is_reply_slow: bool) -> u32 {
-    harness.get_network().processing_ms = if is_reply_slow { 5100 } else { 0 };
     let operation = PostRequest::GetFeed { position: SyncPosition::Newest, limit };
+    execute_read(harness, operation, is_reply_slow);
+    match harness.get_network().last_operation.take() {
+        Some(Operation::Post(PostRequest::GetFeed { limit, .. })) => limit,
+        operation => panic!("the satellite got {operation:?}"),
+    }
+}
+
+fn execute_read(harness: &mut Harness, operation: PostRequest, is_reply_slow: bool) {
+    harness.get_network().processing_ms = if is_reply_slow { 5100 } else { 0 };
     let mut receiver = harness.submit_operation(operation.into(), TIMEOUT);
     let satellite = harness.get_primary();
     harness.run_for(50);
@@ -19,10 +27,14 @@ fn request_feed(harness: &mut Harness, limit: u32, is_reply_slow: bool) -> u32 {
         harness.receive_partial_reply(satellite);
         harness.run_for(50);
     }
-    match harness.get_network().last_operation.take() {
-        Some(Operation::Post(PostRequest::GetFeed { limit, .. })) => limit,
-        operation => panic!("the satellite got {operation:?}"),
-    }
+}
+
+#[test]
+fn pages_become_shorter_after_their_references_have_timed_out() {
+    let harness = &mut Harness::start(0);
+    let post_ids = vec![zimra_protocol::PostId(Default::default()); 20];
+    execute_read(harness, PostRequest::GetPosts { post_ids }, true);
+    assert_eq!(request_feed(harness, 20, false), 5);
 }
 
 #[test]

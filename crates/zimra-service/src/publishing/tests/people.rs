@@ -65,6 +65,56 @@ fn pages_have_each_follower_once_and_are_not_grouped_by_cell() {
 }
 
 #[test]
+fn short_pages_of_many_followers_end_and_have_each_once() {
+    let cluster = TestCluster::with_config(|it| it.limits.terminal_sign_ups.burst = u32::MAX);
+    let [alice, ..] = sign_up_users(&cluster);
+    let expected = Vec::from_iter((0..300).map(|index| format!("fan{index:03}")));
+    for (handle, home) in expected.iter().zip([LAGOS, LIMA].into_iter().cycle()) {
+        set_following(TestUser::sign_up(&cluster, handle, home), alice, true).unwrap();
+    }
+    wait_for_delivery(&cluster);
+    for limit in [1, 5, 20] {
+        let (mut handles, mut cursor) = (Vec::new(), None);
+        while handles.is_empty() || cursor.is_some() && handles.len() <= expected.len() {
+            cluster.advance_time(Duration::from_secs(1));
+            let request = PostRequest::ListFollowers { page: PageQuery { cursor, limit } };
+            let Ok(Response::Accounts(page)) = alice.execute(request) else { panic!("no page") };
+            assert!(page.items.len() <= limit as usize);
+            handles.extend(page.items.into_iter().map(|it| it.handle));
+            cursor = page.next_cursor;
+        }
+        handles.sort();
+        assert_eq!(handles, expected, "with limit {limit}");
+    }
+}
+
+#[test]
+fn feed_keeps_the_name_that_a_post_by_id_has_shown() {
+    let cluster = TestCluster::new();
+    let [reader, author, _] = sign_up_users(&cluster);
+    let neighbour = TestUser::sign_up(&cluster, "neighbour", LAGOS);
+    neighbour.send_text(neighbour.create_conversation(&[author], None).unwrap(), "text").unwrap();
+    set_following(reader, author, true).unwrap();
+    let post_ids = create_posts(author, 0..2);
+    wait_for_delivery(&cluster);
+    load_feed(reader);
+    let rename = AccountRequest::UpdateProfile { display_name: Some("new".into()), bio: None };
+    let deliver_notices = cluster.delay_messages(|| {
+        author.execute(rename).unwrap();
+        cluster.advance_time(Duration::from_millis(500));
+    });
+    neighbour.execute(AccountRequest::GetProfile { account_id: Some(author.id) }).unwrap();
+    for user in [neighbour, reader] {
+        let request = PostRequest::GetPosts { post_ids: post_ids[..1].to_vec() };
+        let Ok(Response::Posts(page)) = user.execute(request) else { panic!("no page") };
+        assert_eq!(decode_posts(&page.items)[0].author.display_name, "new");
+    }
+    let page = load_page(reader, SyncPosition::Newest, 1).unwrap();
+    assert_eq!(decode_posts(&page.items)[0].author.display_name, "new");
+    deliver_notices();
+}
+
+#[test]
 fn many_follows_push_no_newer_post_out_of_the_feed() {
     for (backfill_count, expected_index) in [(20, 200), (3, 30), (0, 0)] {
         let cluster = TestCluster::new();
