@@ -213,6 +213,19 @@ fn cell_on_old_disks_that_lack_a_lease_waits_for_a_forced_recovery() {
     assert!(fixture.try_post());
 }
 
+/// The directory records no progress for a post.
+#[test]
+fn cell_on_old_disks_that_lack_a_write_of_its_standby_copy_waits_for_a_forced_recovery() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.take_backup(list_replicas(&fixture.cluster, fixture.group));
+    assert!(fixture.try_post());
+    run_for(&mut fixture.cluster, ELECTION_DURATION);
+    fixture.roll_back_disks(&backup);
+    assert!(!fixture.try_post());
+    fixture.force_recovery();
+    assert!(fixture.try_post());
+}
+
 /// The rollbacks remove the first recovery from all arbiters. The directory repairs each of its own.
 #[test]
 fn forced_recovery_learns_of_the_previous_one_from_the_directory() {

@@ -1,6 +1,7 @@
 //! A group has an admin who is not suspended, and a block also stops an admin's titles.
 
-use zimra_protocol::api::{ConversationKind, Role};
+use zimra_protocol::api::{ConversationKind, MessageContent, Role};
+use zimra_social::moderation::CloseAccount;
 
 use super::repeats::set_suspended;
 use super::*;
@@ -178,4 +179,72 @@ fn block_with_all_members_stops_a_title_and_one_withholds_it_wherever_the_group_
         cluster.execute_request(&build_change("Unwanted")).unwrap();
         assert_titles(["Unwanted", ""]);
     }
+}
+
+#[test]
+fn recovery_of_either_cell_leaves_no_active_admin_counted_as_suspended() {
+    for loses_reinstatement in [true, false] {
+        let cluster = create_cluster();
+        let (creator, [admin], id) = create_group(&cluster, [DHAKA]);
+        creator.set_role(id, admin, Role::Admin).unwrap();
+        creator.leave_group(id);
+        let recover_cell;
+        if loses_reinstatement {
+            change_suspension(admin, true);
+            recover_cell = cluster.prepare_forced_recovery(creator.key.cell);
+            change_suspension(admin, false);
+        } else {
+            recover_cell = cluster.prepare_forced_recovery(admin.key.cell);
+            change_suspension(admin, true);
+        }
+        recover_cell();
+        cluster.advance_time(MAX_LAG);
+        admin.set_role(id, creator, Role::Member).unwrap();
+        cluster.advance_time(MAX_LAG);
+        admin.assert_admins(id, &[admin]);
+    }
+}
+
+#[test]
+fn lasting_suspension_counts_again_after_a_recovery_of_either_cell() {
+    for cell_index in 0..2 {
+        let cluster = create_cluster();
+        let (creator, [first, second], id) = create_group(&cluster, [LIMA, DHAKA]);
+        change_suspension(first, true);
+        cluster.prepare_forced_recovery([creator, first][cell_index].key.cell)();
+        cluster.advance_time(MAX_LAG);
+        creator.leave_group(id);
+        second.assert_admins(id, &[second]);
+    }
+}
+
+#[test]
+fn lost_admin_gets_a_successor_and_an_operator_erases_its_messages() {
+    let cluster = create_cluster();
+    let (creator, [member], id) = create_group(&cluster, [LIMA]);
+    let neighbour = TestUser::sign_up(&cluster, "neighbour", DHAKA);
+    let recover_cell = cluster.prepare_forced_recovery(neighbour.key.cell);
+    let lost = TestUser::sign_up(&cluster, "lost", DHAKA);
+    creator.set_role(id, lost, Role::Admin).unwrap();
+    creator.leave_group(id);
+    let sequence = lost.send_text(id, "my address").unwrap().sequence;
+    cluster.advance_time(DELIVERY_TIME);
+    recover_cell();
+    for _ in 0..2 {
+        cluster.advance_time(MAX_LAG);
+        member.assert_admins(id, &[lost, member]);
+        cluster.prepare_forced_recovery(neighbour.key.cell)();
+    }
+
+    let close_account = |index| {
+        let service = cluster.get_access_service();
+        let deletion = service.call_cell(lost.key.cell, CloseAccount(index));
+        cluster.block_on(deletion).map_err(|error| error.code)
+    };
+    assert_eq!(close_account(lost.key.index + 1), Err(ErrorCode::NotFound));
+    close_account(lost.key.index).unwrap();
+    cluster.advance_time(MAX_LAG);
+    member.assert_admins(id, &[member]);
+    let message = member.list_history(id).into_iter().find(|it| it.sequence == sequence);
+    assert_eq!(message.unwrap().content, MessageContent::Deleted);
 }

@@ -132,3 +132,19 @@ fn invalid_item_refuses_the_whole_write_for_good() {
         ((0, 0), 0)
     );
 }
+
+#[test]
+fn recovered_cell_gets_back_the_shared_positions_and_no_private_one() {
+    let cluster = create_cluster();
+    let (sender, reader, id) = create_far_pair(&cluster);
+    (0..3).for_each(|_| drop(sender.send_text(id, "text").unwrap()));
+    cluster.advance_time(DELIVERY_TIME);
+    let recover_cell = cluster.prepare_forced_recovery(sender.key.cell);
+    reader.execute(build_update(&[(id, 2, 1)])).unwrap();
+    reader.execute(ConversationRequest::MarkRead { conversation_id: id, sequence: 3 }).unwrap();
+    assert_eq!(get_peer_positions(sender, id), (2, 1));
+    cluster.move_lease(reader.key.cell);
+    recover_cell();
+    cluster.advance_time(DELIVERY_TIME);
+    assert_eq!(get_peer_positions(sender, id), (2, 1));
+}

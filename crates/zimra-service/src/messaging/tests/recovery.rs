@@ -346,3 +346,24 @@ fn stream_reports_a_join_after_a_recovery_only_for_a_member_that_had_left() {
         assert_eq!(join_count, usize::from(has_left));
     }
 }
+
+#[test]
+fn list_cursor_expires_in_a_recovery_of_its_cell() {
+    let cluster = create_cluster();
+    let (near, _, id) = create_far_pair(&cluster);
+    let recover_cell = cluster.prepare_forced_recovery(near.key.cell);
+    near.send_text(id, "lost").unwrap();
+    let get_cursor = || near.list_conversations(SyncPosition::Newest, 20).since_cursor;
+    let lost_cursor = get_cursor();
+    recover_cell();
+    let results = [lost_cursor, get_cursor()].map(|cursor| {
+        let position = SyncPosition::Since(cursor);
+        near.execute(ConversationRequest::ListConversations {
+            position,
+            limit: 20,
+            allow_unresolved: false,
+        })
+        .map(drop)
+    });
+    assert_eq!(results, [Err(ErrorCode::CursorExpired), Ok(())]);
+}
