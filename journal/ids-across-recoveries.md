@@ -12,7 +12,7 @@ The rule is that such a value keeps its meaning or is refused. This is the list 
 | Idempotency keys | Chosen by the client. That of a lost write stores it again. | The same |
 | Message numbers: positions, quotes, targets, `after`, `before`, and message cursors | Numbers are skipped, and [the gap has no length](bugs/gap-counted-as-distance.md) | Only usable with a conversation id, which is refused |
 | Notification numbers and cursors | [Numbers are skipped](bugs/notification-numbers-reused.md) | Cursors are refused. Numbers are issued again, see below. |
-| Feed and inbox cursors, `Last-Event-ID` | Refused | Refused |
+| Feed and inbox cursors, `Last-Event-ID` | Refused, [also by the conversation list](bugs/announcement-repaired-too-little.md) | Refused |
 | Cursors of replies and likes | Refused: they have the recovery count | Refused |
 | Cursors of an author's posts, blocks, follows and followers | They continue in the present list | Refused |
 | Export cursors | As the list that they are in | [Refused](bugs/export-cursor-survived-a-restore.md) |

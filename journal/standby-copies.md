@@ -83,6 +83,5 @@ the erasure of deleted text on a standby that is cut off or restarted, and that 
 
 - **Announcements.** Each recovered cell still tells every other, so a plane of the full fleet sends about 12 million notices, which are now [paced](paced-announcements.md). One announcement for the set was not built.
   It needs a relay that answers for the notices: a cell would stall them while it is unavailable, and a task in memory needs a new command, because a cell's recovery count can change meanwhile.
-- **The copy is no witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It could show older losses, for one more distant call in every recovery election.
-  Until then, a cell that continues from such disks overwrites the copy.
+- **The copy is a late witness.** It lags, so it cannot show the loss of a write just before two disks are rolled back, and a restore rolls it back too. It [does show older losses](bugs/old-disks-overwrote-the-standby.md).
 - **The simulator's devices ignore retirement.** They pick a satellite of the lost plane in 19 of 20 attempts. That probably explains one run in about 100, in which a recovered cell got no write within 30 s.

@@ -195,6 +195,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Forced recovery and restores
 
+- [A recovery left suspensions, admins and positions wrong](announcement-repaired-too-little.md)
 - [After a second recovery, a healthy cluster had one copy of some history](archive-followed-an-abandoned-recovery.md)
 - [Archive holders disagreed on a deletion after a recovery](archive-holders-disagreed-after-a-recovery.md)
 - [A deleted account's texts returned after the recovery of an archive](archive-recovery-was-not-announced.md)
@@ -220,6 +221,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Lost voters that start first acknowledged writes that were then discarded](lost-voters-that-start-first.md)
 - [A new name hid all of an author's posts after a forced recovery](new-name-hid-posts-after-a-recovery.md)
 - [A recovery issued lost notification numbers again](notification-numbers-reused.md)
+- [A cell on old disks overwrote its newer standby copy](old-disks-overwrote-the-standby.md)
 - [Two orphaned new voters refused the recovery winner's checkpoint for good (L8)](orphaned-voters-refused-a-checkpoint.md)
 - [A repeated password change got 409 in a cluster that 0.4.0 had restored](password-repeat-after-an-old-restore.md)
 - [A recovery from a re-elected holder gave a lost account to another person (state13-2)](re-elected-holder-reused-ids.md)

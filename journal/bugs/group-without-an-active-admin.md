@@ -22,8 +22,7 @@ An account's cell reports to the cells of all its groups, to that of a group tha
 **Cost.** A group's cell keeps about 15 bytes for each member of another cell that was ever suspended, and scans its groups when that changes.
 A reinstated admin finds a second admin. Taking that role back would undo what the group had done meanwhile, so it stays.
 
-**Open.** If a forced recovery loses a suspension, the groups' cells still count the account as suspended, until `zimra suspend --undo`. It is then passed over,
-and gets a second admin beside it. The group still has an active admin.
+A suspension that a forced recovery loses [now ends in other cells too](announcement-repaired-too-little.md).
 
 ## Titles
 

@@ -166,6 +166,8 @@ pub(crate) enum GroupMessage {
         is_live: bool,
     },
     Standby(StandbyMessage),
+    /// Precedes the answer to a pre-vote whose log ends before the sender's standby copy. From release 7 on.
+    StandbyPosition(Position),
 }
 
 /// The leader's commit state.

@@ -96,7 +96,9 @@ pub(crate) fn apply_command(
             Ok(Outcome::ResolveReport(()))
         }
         Command::CloseAccount(CloseAccount(index)) => {
-            if !state.accounts.get(index).is_some_and(|it| it.is_deleted()) {
+            if crate::messaging::is_lost(state, index) {
+                crate::messaging::erase_lost_account(state, index, effects)?;
+            } else if !state.accounts.get(index).is_some_and(|it| it.is_deleted()) {
                 close_account(state, index, None, effects)?;
                 effects
                     .push(crate::Effect::Accounts(crate::accounts::Effect::AccessChanged(index)));

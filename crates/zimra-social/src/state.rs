@@ -180,6 +180,8 @@ checkpoint_fields!(CellState {
     streams.under_replicated_completions,
     omitted_notifications,
     messaging.row_checks,
+    messaging.lost_conversations,
+    messaging.sent_positions,
 });
 
 impl CellState {

@@ -183,6 +183,9 @@ impl<M: StateMachine> Engine<M> {
         if group.is_standby_key() {
             return self.handle_standby_message(from, group, message);
         }
+        if let GroupMessage::VoteRequest(request) = &message {
+            self.report_newer_copy(from, group, request);
+        }
         if !self.replicas.contains_key(&group) {
             return self.handle_without_replica(sender, group, message);
         }
@@ -212,6 +215,7 @@ impl<M: StateMachine> Engine<M> {
                 replica.handle_history_reply(context, history, is_live);
             }
             GroupMessage::UnmarkedPosition(position) => replica.handle_unmarked_position(position),
+            GroupMessage::StandbyPosition(position) => replica.handle_standby_position(position),
             GroupMessage::AnnouncementRequest => replica.announce_voters(context, &[from]),
             GroupMessage::VoterAnnouncement { history } => {
                 replica.handle_voter_announcement(context, &history)

@@ -6,7 +6,7 @@ use zimra_protocol::admin::StandbyStatus;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
 use super::Engine;
-use crate::message::GroupMessage;
+use crate::message::{GroupMessage, VoteKind, VoteRequest};
 use crate::replica::Replica;
 use crate::standby::{StandbyCheckpoint, StandbyContent, StandbyMessage, StandbyPolicy};
 
@@ -59,6 +59,23 @@ impl<M: StateMachine> Engine<M> {
             self.insert_replica(group, replica);
         }
         self.update_replica(group, |it, context| it.restore_state(context, state, checkpoint));
+    }
+
+    /// Tells the sender of `request` if the local copy of `group` has a commit that its log lacks.
+    pub(super) fn report_newer_copy(
+        &mut self,
+        to: SatelliteId,
+        group: GroupId,
+        request: &VoteRequest,
+    ) {
+        if request.kind == VoteKind::PreVote
+            && self.context.slots.get_release() >= 7
+            && let Some(position) =
+                self.get_standby_content(group).map(StandbyContent::get_position)
+            && position > request.last
+        {
+            self.context.outbox.send_to_group(to, group, GroupMessage::StandbyPosition(position));
+        }
     }
 
     pub(super) fn handle_standby_message(

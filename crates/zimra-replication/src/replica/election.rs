@@ -68,6 +68,8 @@ pub(super) struct Election {
     pub(super) has_searched_copy: bool,
     /// The highest recorded position that has been beyond this log. A stale answer does not lower it.
     pub(super) missing_position: Option<Position>,
+    /// The newest standby copy that a witness has reported.
+    pub(super) standby_position: Position,
     /// The other satellites, once a recovery needs their answers.
     pub(super) witnesses: Option<Witnesses>,
     /// When a forced recovery takes effect, unless a replica objects first.
@@ -86,6 +88,7 @@ impl Election {
             newest_history: History::Unknown,
             has_searched_copy: false,
             missing_position: None,
+            standby_position: Position::default(),
             witnesses: None,
             force_at: None,
         })

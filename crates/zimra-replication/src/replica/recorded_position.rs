@@ -4,7 +4,7 @@
 //! ones, and no witness contradicts them. The engine's owner therefore records committed positions
 //! elsewhere. The winner of an election has every committed entry, so a log that ends before such a
 //! position shows a loss. The group then stays unavailable until a newer replica returns, or an
-//! operator forces a recovery.
+//! operator forces a recovery. A standby copy has only committed entries, so its position counts too.
 
 use zimra_protocol::{GroupId, StateMachine};
 
@@ -51,14 +51,26 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    pub(crate) fn handle_standby_position(&mut self, position: Position) {
+        if let RoleState::Leaderless(election) = &mut self.role {
+            election.standby_position = election.standby_position.max(position);
+        }
+    }
+
     pub(super) fn get_missing_position(&self) -> Option<Position> {
         let RoleState::Leaderless(election) = &self.role else { return None };
-        election.missing_position
+        // The log of a replica that cannot win may simply be outdated.
+        let standby_position = Some(election.standby_position).filter(|it| {
+            *it > self.log.get_last()
+                && election.pre_votes.count_votes(&self.log, self.member).is_some()
+        });
+        election.missing_position.max(standby_position)
     }
 
     pub(super) fn has_recorded_position(&self, context: &Context<M>) -> bool {
         let RoleState::Leaderless(election) = &self.role else { return false };
         let position = election.witnesses.as_ref().and_then(|it| it.recorded_position);
+        let position = position.map(|it| it.max(election.standby_position));
         !self.is_position_recorded(context) || position.is_some_and(|it| it <= self.log.get_last())
     }
 }

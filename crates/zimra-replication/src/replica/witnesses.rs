@@ -26,6 +26,8 @@ use crate::log::Position;
 use crate::membership::{Membership, Satellites};
 
 const MAX_WITNESS_COUNT: usize = 128;
+/// The first candidates for the standby copy. A holder passes over one only while it is silent or draining.
+const STANDBY_WITNESS_COUNT: usize = 3;
 pub(super) const SCHEDULED_WITNESS_COUNT: usize = 12;
 
 /// The answers that a recovery needs, in ascending order of strictness.
@@ -70,6 +72,10 @@ impl Witnesses {
         satellites.truncate(count);
         if quorum >= WitnessQuorum::HalfOfArbiters {
             satellites.extend(context.arbiters.iter().copied().filter(is_witness));
+        }
+        if let Some(policy) = &context.standby_policy {
+            let standbys = (policy.list_candidates)(group, 0).into_iter().filter(is_witness);
+            satellites.extend(standbys.take(STANDBY_WITNESS_COUNT));
         }
         let unanswered = satellites.into_iter().collect();
         Self {

@@ -73,7 +73,7 @@ impl StandbyContent {
         Ok(complete)
     }
 
-    pub(super) fn get_position(&self) -> Position {
+    pub(crate) fn get_position(&self) -> Position {
         self.batches.last().map_or(self.checkpoint.header.position, |&(last, _)| last)
     }
 

@@ -17,6 +17,7 @@ use zimra_protocol::api::{
     SyncPage, SyncPosition,
 };
 use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, ErrorCode};
+use zimra_social::CellState;
 use zimra_social::messaging::{
     DeferRecounts, IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview,
     StorePreviews, Summary, build_status_finder, find_summary, get_read_state,
@@ -255,12 +256,12 @@ fn select_rows(
         SyncPosition::Newest => (RowRange::ActiveBefore(u64::MAX), last_position),
         SyncPosition::Before(cursor) => {
             let PagePosition { boundary, since } = decrypt_page_cursor(service, caller, cursor)?;
-            check_position(since, last_position, "cursor")?;
+            check_position(&state, since, last_position, "cursor")?;
             (RowRange::ActiveBefore(boundary + 1), since)
         }
         SyncPosition::Since(cursor) => {
             let position = decrypt_cursor(service, CursorKind::Inbox, caller, cursor, "since")?;
-            check_position(position, last_position, "since")?;
+            check_position(&state, position, last_position, "since")?;
             (RowRange::ChangedAfter(position), last_position)
         }
     };
@@ -301,10 +302,16 @@ fn select_rows(
     Ok(SyncPage { items: items.collect(), next_cursor, since_cursor, has_more })
 }
 
-/// Only a cursor from before the restore of a backup is ahead of the inbox.
-fn check_position(position: u64, last_position: u64, field: &'static str) -> Result<(), Error> {
+/// Refuses a cursor from before the restore of a backup, or from before a forced recovery of the caller's cell.
+fn check_position(
+    state: &CellState,
+    position: u64,
+    last_position: u64,
+    field: &'static str,
+) -> Result<(), Error> {
     let error = || Error::from(ErrorCode::CursorExpired).with_field(field);
-    (position <= last_position).then_some(()).ok_or_else(error)
+    let distance = last_position.checked_sub(position).ok_or_else(error)?;
+    if state.streams.gaps.may_span_positions(distance) { Err(error()) } else { Ok(()) }
 }
 
 fn decrypt_page_cursor(

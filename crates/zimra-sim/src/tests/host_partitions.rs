@@ -1,14 +1,18 @@
 //! Two hosts lose the frames between them, and both still reach the others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
 use zimra_protocol::api::PostRequest;
+use zimra_protocol::{SatelliteId, Token};
+use zimra_replication::Role;
 
 use super::failover::{build_sign_up, run_for, start_cluster_with};
+use super::forced_recovery::find_cell;
 use super::requests::{send_request, sign_up};
-use crate::cluster::{Condition, NetworkQuality};
+use crate::cluster::{Cluster, Condition, NetworkQuality};
 use crate::parameters::{FaultMode, Parameters};
 use crate::random::Random;
 use crate::report::Report;
@@ -100,6 +104,18 @@ fn one_dropped_direction_passes_for_no_slow_link_in_any_seed() {
 }
 
 #[test]
+#[should_panic(expected = "two voters share a host")]
+fn cell_keeps_its_voters_on_three_hosts_during_a_partition() {
+    let (mut cluster, ..) = start_partitioned_cell();
+    run_for(&mut cluster, Duration::from_secs(10));
+    let group = find_cell(&cluster).1;
+    let statuses = cluster.list_cores().filter_map(|(_, core)| core.get_group_status(group));
+    let voters = statuses.into_iter().find(|it| it.role == Role::Holder).unwrap().voters;
+    let hosts = BTreeSet::from_iter(voters.iter().map(|it| cluster.schedule.get_host(*it)));
+    assert_eq!(hosts.len(), 3, "two voters share a host");
+}
+
+#[test]
 fn cell_survives_a_restart_during_a_partition() {
     assert_cell_survives_outage_of_third_voter(Duration::from_millis(1500));
 }
@@ -109,15 +125,13 @@ fn cell_survives_the_loss_of_a_voter_during_a_partition() {
     assert_cell_survives_outage_of_third_voter(PARTITION_DURATION);
 }
 
-fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
-    let hosts = list_hosts();
-    let cluster = &mut start_cluster_with(ClusterConfig {
-        hosts,
-        time_scale: 0.01,
-        ..ClusterConfig::load_dev()
-    });
-    let token = Some(sign_up(cluster, "lagos", 6.5, 3.4).token);
-    run_for(cluster, Duration::from_secs(2));
+/// Returns a cluster with one cell whose first two voters are partitioned, a token, and the voters.
+fn start_partitioned_cell() -> (Cluster, Option<Token>, [SatelliteId; 3]) {
+    let config =
+        ClusterConfig { hosts: list_hosts(), time_scale: 0.01, ..ClusterConfig::load_dev() };
+    let mut cluster = start_cluster_with(config);
+    let token = Some(sign_up(&mut cluster, "lagos", 6.5, 3.4).token);
+    run_for(&mut cluster, Duration::from_secs(2));
     let schedule = cluster.schedule.clone();
     let [holder, second, third] =
         schedule.select_voters(build_sign_up().0, cluster.get_time(), |_| true);
@@ -125,6 +139,12 @@ fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
         let condition = Condition::HostCut { host: schedule.get_host(peer) };
         cluster.add_condition(satellite, condition, PARTITION_DURATION);
     }
+    (cluster, token, [holder, second, third])
+}
+
+fn assert_cell_survives_outage_of_third_voter(outage_duration: Duration) {
+    let (mut cluster, token, [holder, second, third]) = start_partitioned_cell();
+    let cluster = &mut cluster;
     let build_post =
         || PostRequest::CreatePost { text: "text".into(), reply_to: None, attachments: Vec::new() };
     cluster.add_condition(third, Condition::Stopped, outage_duration);

@@ -448,6 +448,7 @@ pub(crate) fn apply_conversation_notice(
     apply_notice(state, &notice, excluded_sequence.as_slice(), effects);
     if let NoticeKind::Reconciliation = kind {
         for (index, _) in notice.recipients {
+            super::lost_accounts::record_conversation(state, index, conversation);
             state
                 .messaging
                 .inboxes

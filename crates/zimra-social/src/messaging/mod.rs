@@ -26,6 +26,7 @@ mod import;
 mod inbox;
 mod intents;
 mod invites;
+mod lost_accounts;
 mod own_messages;
 mod own_notices;
 mod peer_names;
@@ -88,6 +89,7 @@ pub(crate) use import::import_batch;
 pub use inbox::Inboxes;
 pub use intents::{IntentId, SendIntent, SendIntents};
 pub use invites::{create_invite_error, find_invite};
+pub(crate) use lost_accounts::{erase_lost_account, is_lost};
 pub use own_messages::MergeOwnMessages;
 pub use own_notices::{build_sender_preview, is_notice_merged};
 pub use peer_names::{
@@ -128,7 +130,8 @@ pub use series::{Series, SeriesRetry, build_series_retry};
 pub use stream_passes::{StreamPass, StreamPassV1};
 pub use succession::{Succession, SuspensionNotice, build_suspension_notices};
 pub(crate) use succession::{
-    apply_suspension_notice, handle_suspension_changed, migrate_suspensions, publish_suspensions,
+    apply_suspension_notice, forget_suspensions, handle_suspension_changed, migrate_suspensions,
+    publish_suspensions,
 };
 pub use titles::split_title;
 pub use unread::ReadState;
@@ -170,6 +173,10 @@ pub struct Messaging {
     pub succession: Succession,
     /// How far the peers of direct conversations have received and read them.
     pub positions: Positions,
+    /// By account index and peer in another cell, the highest shared position of each [`PositionKind`].
+    pub(crate) sent_positions: Table<(u32, AccountKey), [u64; 2]>,
+    /// By the index of a lost account, its conversations in other cells, in ascending order.
+    pub(crate) lost_conversations: Table<u32, Vec<ConversationKey>>,
     /// It has no entry for a conversation without edits and reactions.
     pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
     /// Which rows are hidden or muted, and who may start a conversation.

@@ -1,7 +1,9 @@
 //! The delivery and read positions that the members of a direct conversation share with each other.
 //!
-//! Only the peer's cell stores them. A position travels as the version of an outbox topic, so several
+//! The peer's cell serves them, and gets them again after its forced recovery. A position travels as the version of an outbox topic, so several
 //! updates merge into one notice. Its class is that of posts, whose calls and commands it shares.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{PeerPositions, PositionUpdate};
@@ -12,7 +14,7 @@ use super::sends::is_blocked_between;
 use super::{ChangeKind, Effect};
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Effects, Table, outbox};
+use crate::{CellState, Effects, Rules, Table, outbox};
 
 /// Raises an account's positions, in its home cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,10 +193,25 @@ fn share_position(
         let notice = PositionNotice { index: peer.index, peer: owner, kind, sequence };
         apply_position_notice(state, notice, effects);
     } else {
-        state.outbox.publish_topic(
-            outbox::Topic::Messaging(Topic::Position(owner.index, peer, kind)),
-            sequence,
-        );
+        if state.clock.get_rules() >= Rules::V0_7 {
+            let sent = &mut state.messaging.sent_positions.get_or_default((owner.index, peer))
+                [kind as usize];
+            *sent = sequence.max(*sent);
+        }
+        let topic = Topic::Position(owner.index, peer, kind);
+        state.outbox.publish_topic(outbox::Topic::Messaging(topic), sequence);
+    }
+}
+
+/// Sends the recovered `cells` the positions that their accounts have been given.
+pub(super) fn publish_sent_positions(state: &mut CellState, cells: &BTreeSet<CellId>) {
+    for (&(index, peer), sequences) in state.messaging.sent_positions.iter() {
+        for kind in [PositionKind::Delivered, PositionKind::Read] {
+            if cells.contains(&peer.cell) && sequences[kind as usize] > 0 {
+                let topic = outbox::Topic::Messaging(Topic::Position(index, peer, kind));
+                state.outbox.publish_topic(topic, sequences[kind as usize]);
+            }
+        }
     }
 }
 

@@ -7,11 +7,12 @@ use zimra_protocol::{AccountKey, CellId, ConversationKey};
 use super::Topic;
 use crate::{CellState, outbox};
 
-/// Sends the recovered `cells` the conversations and names that concern their accounts, and drops the
+/// Sends the recovered `cells` the conversations, positions and names that concern their accounts, and drops the
 /// copies and unread counts of theirs, which lists then fetch.
 pub(crate) fn reconcile_with_cells(state: &mut CellState, cells: &BTreeSet<CellId>) {
     reset_rows(state, |cell| cells.contains(&cell));
     super::publish_suspensions(state);
+    super::positions::publish_sent_positions(state, cells);
     let messaging = &mut state.messaging;
     let peers = messaging.peer_names.iter().map(|(peer, _)| peer);
     for peer in Vec::from_iter(peers.filter(|peer| cells.contains(&peer.cell))) {

@@ -16,6 +16,7 @@ use super::commands::PromoteMember;
 use super::content::Content;
 use super::conversations::Group;
 use super::groups::append_change;
+use super::lost_accounts::is_lost;
 use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effect, Effects, Rules, Table, outbox, publishing};
 
@@ -41,14 +42,15 @@ struct Suspension {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SuspensionNotice(AccountKey, Suspension);
 
-/// A deleted account leaves its groups instead.
+/// A deleted account leaves its groups instead. One that a forced recovery has lost counts as suspended.
 fn is_suspended(state: &CellState, account: AccountKey) -> bool {
     if account.cell != state.cell {
         let suspension = state.messaging.succession.suspensions.get(&account);
         return suspension.is_some_and(|it| it.is_suspended);
     }
-    state.accounts.require_account(account.index).is_ok()
-        && state.accounts.get_visible(account.index).is_none()
+    is_lost(state, account.index)
+        || state.accounts.require_account(account.index).is_ok()
+            && state.accounts.get_visible(account.index).is_none()
 }
 
 /// Returns whether `account` can act as an admin. Rules before [`Rules::V0_6`] assume that it can.
@@ -140,6 +142,22 @@ pub(crate) fn publish_suspensions(state: &mut CellState) {
         if !is_active(state, AccountKey { cell: state.cell, index }) {
             state.outbox.publish_topic(outbox::Topic::Messaging(Topic::Suspension(index, None)), 0);
         }
+    }
+}
+
+/// Ends the suspensions of other cells' accounts that `is_outdated` accepts, given the account's cell and that
+/// cell's forced recoveries at the report. Either cell may have lost the end, and a lasting one is reported again.
+pub(crate) fn forget_suspensions(state: &mut CellState, is_outdated: impl Fn(CellId, u8) -> bool) {
+    if state.clock.get_rules() < Rules::V0_7 {
+        return;
+    }
+    let suspensions = &mut state.messaging.succession.suspensions;
+    let outdated = suspensions
+        .iter()
+        .filter(|(account, it)| it.is_suspended && is_outdated(account.cell, it.version.0));
+    for account in Vec::from_iter(outdated.map(|(&account, _)| account)) {
+        // Its version still outranks a delayed notice.
+        suspensions.get_or_default(account).is_suspended = false;
     }
 }
 

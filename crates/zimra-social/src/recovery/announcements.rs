@@ -5,7 +5,7 @@
 //! its state again, and asks for or drops its copies of the recovered cell's. The loss of archive
 //! batches is announced alike, because it changes records without a notice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::CellId;
@@ -116,6 +116,11 @@ pub(crate) fn apply_notices(
     let cells = BTreeSet::from_iter(notices.iter().map(|notice| notice.cell));
     accounts::restart_erasures(state, |cell| cells.contains(&cell), effects);
     publishing::reconcile_with_cells(state, &cells);
+    let counts = notices.iter().map(|it| (it.cell, it.counts.forced_recovery_count));
+    let counts = BTreeMap::from_iter(counts);
+    messaging::forget_suspensions(state, |cell, count| {
+        counts.get(&cell).is_some_and(|it| count < *it)
+    });
     messaging::reconcile_with_cells(state, &cells);
     if RecoveryNotice::from_state(state).counts != RecoveryCounts::default() {
         // Those cells may have lost this one's announcement.

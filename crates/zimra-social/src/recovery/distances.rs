@@ -1,6 +1,6 @@
 //! Arithmetic on a stream's sequence numbers, in which a gap has no length.
 
-use super::Gaps;
+use super::{Gaps, SKIPPED_POSITION_COUNT};
 use crate::streams::StreamKey;
 
 impl Gaps {
@@ -26,6 +26,12 @@ impl Gaps {
             0 => 0,
             record_count => self.add_distance(stream, 0, record_count),
         }
+    }
+
+    /// Returns whether two positions of an inbox that are `distance` apart may have a recovery between them.
+    /// A lost position is in the first half of the skipped ones, because no replica lags by more.
+    pub fn may_span_positions(&self, distance: u64) -> bool {
+        !self.is_empty() && distance >= SKIPPED_POSITION_COUNT / 2
     }
 
     /// Returns the first number from `sequence` on that `stream` has not skipped.

@@ -126,6 +126,7 @@ pub(crate) fn skip_lost_numbers(state: &mut CellState) {
         state.publishing.feeds.skip_positions(index);
     }
     state.publishing.skip_versions();
+    crate::messaging::forget_suspensions(state, |_, _| true);
     state.streams.gaps.account_indexes.insert(state.accounts.get_next_index(), ());
     apply_index_gaps(state);
     if state.clock.get_rules() >= Rules::V0_5 {

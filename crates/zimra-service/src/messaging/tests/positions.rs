@@ -143,7 +143,9 @@ fn recovered_cell_gets_back_the_shared_positions_and_no_private_one() {
     reader.execute(build_update(&[(id, 2, 1)])).unwrap();
     reader.execute(ConversationRequest::MarkRead { conversation_id: id, sequence: 3 }).unwrap();
     assert_eq!(get_peer_positions(sender, id), (2, 1));
+    // The next holder repeats the unsettled notices, which must precede the recovery.
     cluster.move_lease(reader.key.cell);
+    cluster.advance_time(Duration::from_secs(60));
     recover_cell();
     cluster.advance_time(DELIVERY_TIME);
     assert_eq!(get_peer_positions(sender, id), (2, 1));
