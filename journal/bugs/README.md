@@ -65,6 +65,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Damage that no read met stayed on disk until a restart](latent-disk-damage.md)
 - [A lease kept returning to a holder with a slow disk (limits10-1)](lease-returned-to-a-slow-disk.md)
 - [The erasure of a long history waited for an unreachable cell](long-erasure-waited-for-an-unreachable-cell.md)
+- [No repair copied a file whose completion was in a lost batch](lost-batch-left-a-file-unindexed.md)
 - [A file whose completion a recovery had lost stayed for a day (K10)](lost-completion-kept-its-bytes.md)
 - [One lost file kept its partition from replacing a holder (files-11)](lost-file-stopped-healing.md)
 - [Tables outside the tree kept deleted text](orphaned-tables.md)

@@ -17,4 +17,4 @@ Each change shifts the runs, so these counts differ by little more than chance. 
 
 **What remains.** A read could go to the second holder after a round trip without an answer, as a user's read does.
 
-**Test.** `cargo test --release -p zimra-sim healing_with_files -- --ignored` is expected to fail.
+**Test.** `cargo test --release -p zimra-sim healing_with_files -- --ignored` runs every seed, and is expected to fail with this symptom alone.

@@ -158,6 +158,10 @@ pub struct SetHold {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbortUploads(pub Vec<MediaName>);
 
+/// Appends a new completion of each of these files that is complete, so that repairs copy it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepeatCompletions(pub Vec<MediaName>);
+
 define_requests! {
     Media: Command -> Outcome {
         CreateUpload -> AppendOutcome,
@@ -167,6 +171,7 @@ define_requests! {
         ExpireMedia -> (),
         SetHold -> (),
         AbortUploads -> (),
+        RepeatCompletions -> (),
     }
 }
 
@@ -286,6 +291,10 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             names.into_iter().for_each(|name| delete_file(state, name));
             Ok(Outcome::AbortUploads(()))
         }
+        Command::RepeatCompletions(RepeatCompletions(names)) => {
+            names.into_iter().for_each(|name| repeat_completion(state, name));
+            Ok(Outcome::RepeatCompletions(()))
+        }
     }
 }
 
@@ -353,8 +362,8 @@ fn append_completion(state: &mut CellState, name: MediaName, now: Timestamp) -> 
     state.streams.push_record(stream, &record)
 }
 
-/// Appends a new completion of the held file `name`. Its range of expiries erases the first one, and a
-/// repair copies only files with a completion.
+/// Appends a new completion of the file `name`, whose first one is erased or lost. A repair copies only
+/// files with a completion.
 fn repeat_completion(state: &mut CellState, name: MediaName) {
     if !state.is_media_deleted(name) && state.media.find_upload(name).is_none() {
         append_completion(state, name, state.clock.get_time());

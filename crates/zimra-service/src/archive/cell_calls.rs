@@ -5,7 +5,9 @@ use zimra_social::define_requests;
 use zimra_social::streams::{RecordId, RecordProbe, ReplaceHolder};
 
 use super::lost_erasures::{ReportErasures, delete_live_records};
-use super::media::{FindDeletedMedia, find_deleted_media};
+use super::media::{
+    FindDeletedMedia, ReportUnindexedFiles, find_deleted_media, repeat_completions,
+};
 use super::obsolete_copies::{CheckCopy, CopyUse, check_copy};
 use super::reader::ArchiveRead;
 use crate::Service;
@@ -18,6 +20,7 @@ define_requests! {
         CheckCopy -> CopyUse,
         FindDeletedMedia -> Vec<MediaName>,
         ReportErasures -> (),
+        ReportUnindexedFiles -> (),
     }
 }
 
@@ -41,6 +44,9 @@ pub(crate) async fn handle_cell_call(
         }
         CellCall::ReportErasures(call) => {
             Box::pin(delete_live_records(service, cell, call)).await.map(CellReply::ReportErasures)
+        }
+        CellCall::ReportUnindexedFiles(call) => {
+            Box::pin(repeat_completions(service, call)).await.map(CellReply::ReportUnindexedFiles)
         }
         CellCall::CheckCopy(call) => {
             Box::pin(check_copy(service, call)).await.map(CellReply::CheckCopy)

@@ -60,7 +60,13 @@ fn file_outlives_the_faults_of_its_holders_that_precede_its_batch() {
 #[ignore = "takes minutes: cargo test --release -p zimra-sim healing_with_files -- --ignored"]
 #[should_panic(expected = "was not replaced in")]
 fn healing_with_files_ends_in_time_in_every_seed() {
-    for report in (1..150).step_by(2).map(simulate_archive_healing) {
+    let reports = Vec::from_iter((1..150).step_by(2).map(simulate_archive_healing));
+    let is_late = |violation: &&String| violation.contains("was not replaced in");
+    for report in &reports {
+        let others = Vec::from_iter(report.violations.iter().filter(|it| !is_late(it)));
+        assert!(others.is_empty(), "seed {} has {others:?}", report.seed);
+    }
+    for report in reports {
         assert!(report.violations.is_empty(), "{report}");
     }
 }

@@ -15,6 +15,7 @@ use super::StoredFile;
 use super::calls::run_media_job;
 use super::copies::{copy_file, repair_file};
 use super::pending::PendingFile;
+use super::unindexed::report_unindexed_files;
 use crate::Service;
 use crate::archive::PartitionId;
 use crate::archive::audit::get_audit_interval;
@@ -249,20 +250,23 @@ async fn sweep_directory(service: &Service, partition: PartitionId) -> Option<()
         let placement = read_placement(service, partition).await?;
         service.shared.archive.copies.insert_unchecked(partition, placement);
     }
+    let mut result = Some(());
     for names in names.chunks(STEP_ITEM_COUNT).map(<[_]>::to_vec) {
         let _permit = service.host.admit_work(WorkClass::Prefetch, partition.cell).await.ok()?;
         let filter_names = run_media_job(service, partition, None, move |holder| {
             holder.filter_unknown_files(partition, names)
         });
-        let call = FindDeletedMedia(filter_names.await.ok()?);
-        if call.0.is_empty() {
+        let unknown_names = filter_names.await.ok()?;
+        if unknown_names.is_empty() {
             continue;
         }
+        let call = FindDeletedMedia(unknown_names.clone());
         let names = service.call_cell_with(partition.cell, call, BACKGROUND_OPTIONS).await.ok()?;
         let remove_files = run_media_job(service, partition, None, move |holder| {
             names.into_iter().try_for_each(|name| holder.forget_file(partition, name))
         });
         remove_files.await.ok()?;
+        result = report_unindexed_files(service, partition, unknown_names).await.ok().and(result);
     }
-    Some(())
+    result
 }

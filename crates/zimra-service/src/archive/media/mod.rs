@@ -20,6 +20,7 @@ mod pending;
 mod progress;
 mod replicas;
 mod tail;
+mod unindexed;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::FileDescriptor;
@@ -34,6 +35,7 @@ pub(super) use pending::PendingFile;
 pub(super) use progress::probe_files;
 pub(crate) use replicas::{FileLocation, OpenUpload};
 pub(super) use tail::{TailFiles, abort_lost_uploads};
+pub(super) use unindexed::{ReportUnindexedFiles, repeat_completions};
 
 use super::PartitionId;
 use crate::Service;

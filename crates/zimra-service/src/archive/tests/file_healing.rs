@@ -243,3 +243,26 @@ fn write_of_a_part_changes_no_disk_block_of_an_acknowledged_one() {
     let upload = chat.user.execute_upload(MediaRequest::GetUpload { upload_id }).unwrap();
     assert_eq!(upload.missing_ranges, [0..1024, 3072..6000]);
 }
+
+#[test]
+fn file_whose_completion_was_in_a_lost_batch_is_copied_again() {
+    let cluster = create_cluster();
+    let (chat, content) = (start_chat(&cluster, &["first"]), generate_content(1, 3000));
+    let (cell, upload_id) = (chat.user.key.cell, chat.user.start_upload(&content));
+    chat.user.write_part(upload_id, &content, 0..3000).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    let mut old_entries = chat.edit_store(0, |entries| entries.clone());
+    let media_id = chat.user.complete_upload(upload_id).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    old_entries.retain(|key, _| key[1] != b'P');
+    old_entries.extend([chat.find_file(0, b'F')]);
+    (0..3).for_each(|index| chat.edit_store(index, |entries| entries.clone_from(&old_entries)));
+    cluster.block_on(cluster.get_holder(cell).recover_archive(cell)).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    chat.restart_and_confirm(1);
+    cluster.advance_time(CHECK_TIME);
+    chat.edit_store(0, Entries::clear);
+    chat.restart_and_confirm(0);
+    assert_eq!(chat.count_holder_files(), [1; 3]);
+    assert_eq!(chat.user.read_file(media_id), Ok(content));
+}
