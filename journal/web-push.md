@@ -11,7 +11,7 @@ its push, and never let a push service delay a request.
 |---|---|
 | Those without a waiting poll when the message commits | Wrong: a stream has no waiting poll while it delivers, and a moved stream leaves one behind. |
 | A replicated flag for each open stream | A commit for every connection and disconnection. |
-| **Wait 1 s, and skip the sessions whose streams have read the inbox meanwhile** | Chosen. It also drops the push of a message that another device reads at once. |
+| **Wait 1 s, and skip the sessions whose streams have read the inbox meanwhile** | Chosen. It also drops the push of a message that another device reads at once. A read [proved too little](bugs/unread-stream-suppressed-a-push.md), so a stream's position counts now. |
 
 ## Where a waiting push is
 

@@ -14,7 +14,12 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A suspended member was a group's only admin, and titles bypassed a block](group-without-an-active-admin.md)
 - [A guesser locked out everybody behind the same proxy](guesser-behind-a-proxy.md)
 - [Each handoff reset the limit on searches](handoff-reset-the-search-limit.md)
+- [A late 410 removed a new subscription](late-410-removed-a-new-subscription.md)
 - [A deleted account with 10,000 follows stayed in follower counts for 25 s](many-follows-ended-slowly.md)
+- [Muted messages repeated an old push](muted-messages-repeated-a-push.md)
+- [A push counted what the lists omit](push-counted-what-lists-omit.md)
+- [Pushes deviated from what services and browsers expect](push-protocol-deviations.md)
+- [A message was pushed without its second](push-skipped-its-second.md)
 - [A recovery deleted an account whose sign-up was interrupted](recovery-deleted-its-account.md)
 - [A refused sign-in opened a session later](refused-sign-in-opens-a-session.md)
 - [A repeat from another session or at another hash cost revived a recovery code](repeat-revived-a-recovery-code.md)
@@ -23,6 +28,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Revocations without effect stored records at any rate](revocations-bypassed-the-write-limit.md)
 - [A revoked token used its owner's allowance of reads](revoked-token-used-the-allowance.md)
 - [One sign-in opened two sessions](sign-in-applied-twice.md)
+- [Every attempt reused a silent connection](silent-push-connection-was-reused.md)
 - [A replaced holder passed the write of a revoked token to another cell](stale-holder-passed-a-write-on.md)
 - [A replaced holder stored the write of a revoked token in its own cell](stale-holder-passed-a-write-to-its-successor.md)
 - [A starved machine completed no sign-in](starved-sign-ins.md)
@@ -90,6 +96,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A directory shard on three empty disks started again empty (K3)](three-empty-directory-disks.md)
 - [Each handoff suspended archiving, and nothing bounded the tail (stress-4)](unbounded-tail.md)
 - [Replay discarded records that did not decode (K2)](undecodable-records.md)
+- [A stream that nobody read suppressed a push](unread-stream-suppressed-a-push.md)
 - [New directories were not made durable](unsynced-directories.md)
 - [An unused spare copied a partition, and never got its erasures](unused-spare-took-a-copy.md)
 - [A directory voter without its shard's first entry counted as a bad disk](voter-without-its-first-entry.md)

@@ -145,6 +145,20 @@ test("push", async (suite) => {
     await waitUntil("a notification is shown", async () => (await listNotifications()).length);
     assert.deepEqual(await listNotifications(), [["1 unread message", `/#/chat/${chatId}`]]);
 
+    const renewed = createDevice(origin, "renewed").subscription;
+    await page
+      .context()
+      .serviceWorkers()[0]
+      .evaluate((json) => {
+        globalThis.PushManager.prototype.subscribe = async () => json;
+        const event = Object.assign(new Event("pushsubscriptionchange"), { waitUntil() {} });
+        globalThis.dispatchEvent(event);
+      }, renewed);
+    await waitUntil(
+      "the service worker has renewed the subscription",
+      async () => (await amara.callApi("GET", "/push")).endpoint === renewed.endpoint,
+    );
+
     await page.goto(`${cluster.url}/#/settings`);
     await waitUntil("the switch is on", () => toggle.isChecked());
     await toggle.click();

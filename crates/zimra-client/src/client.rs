@@ -253,7 +253,7 @@ impl Client {
             timeout: self.timeout.unwrap_or(Self::DEFAULT_TIMEOUT),
             batches,
         });
-        EventStream::open(self.clone(), key, receiver).await
+        EventStream::open(self.clone(), key, since, receiver).await
     }
 
     pub(crate) fn send_command(&self, command: Command) {

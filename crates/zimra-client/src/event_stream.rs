@@ -21,6 +21,8 @@ pub struct EventStream {
     batches: BatchReceiver,
     events: std::vec::IntoIter<Event>,
     cursor: Option<Cursor>,
+    /// The cursor before the first event.
+    start: Option<Cursor>,
     client: Client,
     key: u64,
 }
@@ -30,13 +32,15 @@ impl EventStream {
     pub(crate) async fn open(
         client: Client,
         key: u64,
+        start: Option<Cursor>,
         batches: BatchReceiver,
     ) -> Result<Self, Error> {
         // Built before waiting, so that cancellation closes the stream.
         let mut stream =
-            Self { batches, events: Vec::new().into_iter(), cursor: None, client, key };
+            Self { batches, events: Vec::new().into_iter(), cursor: None, start, client, key };
         let batch = stream.batches.next().await.ok_or_else(create_shutdown_error)??;
         stream.cursor = batch.events.is_empty().then_some(batch.cursor);
+        stream.start = start.or(stream.cursor);
         stream.events = batch.events.into_iter();
         Ok(stream)
     }
@@ -45,6 +49,12 @@ impl EventStream {
     /// stream opened with events and none has been read.
     pub fn get_cursor(&self) -> Option<Cursor> {
         self.cursor
+    }
+
+    /// Closes a stream whose events may not have reached the user, so that the unread ones get a push.
+    /// Dropping a stream does that only for the events that were not read from it.
+    pub fn abort_stream(mut self) {
+        self.cursor = None;
     }
 }
 
@@ -70,6 +80,9 @@ impl Stream for EventStream {
 
 impl Drop for EventStream {
     fn drop(&mut self) {
+        if let Some(cursor) = self.cursor.or(self.start) {
+            self.client.send_command(Command::ReportCursor { key: self.key, cursor });
+        }
         self.client.send_command(Command::CloseStream { key: self.key });
     }
 }

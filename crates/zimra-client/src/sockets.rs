@@ -117,6 +117,7 @@ impl Network for Sockets {
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {
         if let Some((_, socket)) = self.sockets.iter_mut().find(|(other, _)| *other == satellite)
             && let Socket::Established(connection) = socket
+            && frame.is_supported_by(connection.get_release())
             && let Err(error) = connection.send(frame)
         {
             // The next poll reports the error, as it does that of a handshake.

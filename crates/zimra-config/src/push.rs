@@ -41,8 +41,7 @@ impl PushConfig {
                 )));
             }
         }
-        let has_scheme = ["mailto:", "https://"].iter().any(|it| self.contact.starts_with(it));
-        if !self.origins.is_empty() && !has_scheme {
+        if !self.origins.is_empty() && !is_valid_contact(&self.contact) {
             return Err(ParameterError(format!(
                 "push.contact is {:?}: expected a URL such as \"mailto:operator@example.org\"",
                 self.contact
@@ -50,6 +49,16 @@ impl PushConfig {
         }
         Ok(())
     }
+}
+
+/// Returns whether `contact` is a `mailto:` URL with an address, or an `https:` URL with a host.
+fn is_valid_contact(contact: &str) -> bool {
+    let host = match contact.strip_prefix("mailto:") {
+        Some(address) => address.split_once('@').filter(|it| !it.0.is_empty()).map(|it| it.1),
+        None => contact.strip_prefix("https://"),
+    };
+    !contact.contains(char::is_whitespace)
+        && host.and_then(|it| it.split(['/', '?', '#']).next()).is_some_and(is_plain_authority)
 }
 
 /// Returns the scheme and authority in lowercase, and what follows the next slash.
@@ -106,7 +115,16 @@ mod tests {
         {
             assert!(build_config(&[origin]).validate().unwrap_err().0.contains(origin));
         }
-        let config = PushConfig { contact: String::new(), ..build_config(&["http://push:8080"]) };
-        assert!(config.validate().unwrap_err().0.contains("push.contact"));
+        let validate_contact = |contact: &str| {
+            PushConfig { contact: contact.into(), ..build_config(&["http://push:8080"]) }.validate()
+        };
+        for contact in
+            ["", "mailto:", "mailto:a", "mailto:@example.org", "mailto: a@example.org", "https://"]
+        {
+            assert!(validate_contact(contact).expect_err(contact).0.contains("push.contact"));
+        }
+        for contact in ["mailto:a+b@example.org?subject=push", "https://example.org/contact"] {
+            validate_contact(contact).unwrap();
+        }
     }
 }

@@ -18,6 +18,8 @@ pub enum PushResult {
     Expired,
     /// It has not answered, or has asked for a later attempt.
     Unavailable,
+    /// It has asked for no further attempt within this time.
+    Throttled(Duration),
     /// It has refused the push for another reason, which a repeat would not change.
     Refused,
 }

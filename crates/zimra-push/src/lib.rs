@@ -3,25 +3,30 @@
 //! One thread, which starts with the first push, runs all requests concurrently. Each origin has its
 //! own bound on unfinished ones, so an unreachable push service delays no other. Redirects are not followed.
 
+mod answer;
 mod identity;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use http::{HeaderValue, Request, StatusCode, Uri, header};
-use http_body_util::{BodyExt, Full};
+use http::{HeaderValue, Request, Uri, header};
+use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Builder, Client};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::{Semaphore, mpsc};
 use web_push_native::WebPushBuilder;
 use zimra_protocol::api::{PushContent, PushSubscription};
 use zimra_protocol::{Error, ErrorCode, PUSH_TIMEOUT, PushResult, PushResultSlot, PushSender};
 
+use answer::{Answer, FailureLog};
 use identity::{Identity, SIGNATURE_LIFETIME};
 
 /// The pushes that wait for the thread, and the unfinished requests of one origin.
@@ -30,6 +35,13 @@ const MAX_QUEUED_PUSHES: usize = 4096;
 const MAX_REQUESTS_PER_ORIGIN: usize = 256;
 /// How long a push service keeps a push for a device that is offline.
 const TIME_TO_LIVE: Duration = Duration::from_secs(24 * 3600);
+/// An HTTP/2 connection with a request is pinged after this much silence, and closed without an answer
+/// in [`PUSH_TIMEOUT`]. A request's timeout alone would leave it in the pool for the next attempt.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// The `rs` of RFC 8291, section 4. It must exceed the record, and some devices accept no other value.
+const RECORD_SIZE_BYTES: u32 = 4096;
+/// Where the header of RFC 8188 has it. The authentication tag does not cover it.
+const RECORD_SIZE_RANGE: Range<usize> = 16..20;
 
 type Job = (PushSubscription, PushContent, PushResultSlot);
 
@@ -92,7 +104,8 @@ fn parse_subscription(subscription: &PushSubscription) -> Result<(Uri, p256::Pub
 /// What the requests to one push service share.
 struct Origin {
     /// The `Authorization` header, and the time of its signing.
-    signature: Option<(HeaderValue, Instant)>,
+    signature: Option<(HeaderValue, SystemTime)>,
+    failures: Arc<FailureLog>,
     queued_pushes: Arc<Semaphore>,
     requests: Arc<Semaphore>,
 }
@@ -101,17 +114,20 @@ impl Origin {
     fn new() -> Self {
         Self {
             signature: None,
+            failures: Arc::default(),
             queued_pushes: Arc::new(Semaphore::new(MAX_QUEUED_PUSHES)),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_ORIGIN)),
         }
     }
 
     fn get_authorization(&mut self, identity: &Identity, endpoint: &Uri) -> Result<HeaderValue> {
-        self.signature.take_if(|(_, time)| time.elapsed() > SIGNATURE_LIFETIME / 2);
+        // Its expiry is a wall time, so a step of that clock needs a new one.
+        self.signature
+            .take_if(|(_, time)| !time.elapsed().is_ok_and(|it| it < SIGNATURE_LIFETIME / 2));
         if let Some((value, _)) = &self.signature {
             return Ok(value.clone());
         }
-        Ok(self.signature.insert((identity.sign_origin(endpoint)?, Instant::now())).0.clone())
+        Ok(self.signature.insert((identity.sign_origin(endpoint)?, SystemTime::now())).0.clone())
     }
 }
 
@@ -129,9 +145,14 @@ fn build_client() -> HttpClient {
             .with_root_certificates(rustls::RootCertStore::empty());
         HttpsConnectorBuilder::new().with_tls_config(config.with_no_client_auth())
     });
-    Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .build(builder.https_or_http().enable_all_versions().build())
+    configure_client().build(builder.https_or_http().enable_all_versions().build())
+}
+
+fn configure_client() -> Builder {
+    let mut builder = Client::builder(TokioExecutor::new());
+    builder.pool_timer(TokioTimer::new()).timer(TokioTimer::new());
+    builder.http2_keep_alive_interval(PING_INTERVAL).http2_keep_alive_timeout(PUSH_TIMEOUT);
+    builder
 }
 
 async fn run_jobs(identity: &Identity, mut jobs: mpsc::Receiver<Job>) {
@@ -148,19 +169,25 @@ async fn run_jobs(identity: &Identity, mut jobs: mpsc::Receiver<Job>) {
         let authority = endpoint.authority().cloned();
         let origin = origins.entry(authority.clone()).or_insert_with(Origin::new);
         let (requests, client) = (origin.requests.clone(), client.clone());
+        let failures = origin.failures.clone();
         let authorization = origin.get_authorization(identity, &endpoint);
         let queue_permit = origin.queued_pushes.clone().try_acquire_owned();
         let post = async move {
             let _permits = (queue_permit.context("the queue is full")?, requests.acquire().await?);
             let builder = WebPushBuilder::new(endpoint, key, subscription.auth_secret);
-            post_request(&client, build_request(builder, authorization?, &content)?).await
+            let request = build_request(builder, authorization?, &content)?;
+            Ok(Answer::read_response(client.request(request.map(Full::from)).await?).await)
         };
         tokio::spawn(async move {
-            let status = tokio::time::timeout(PUSH_TIMEOUT, post).await;
-            let status = status.unwrap_or_else(|error| Err(error.into()));
+            let answer = tokio::time::timeout(PUSH_TIMEOUT, post).await;
+            let answer = answer.unwrap_or_else(|error| Err(error.into()));
+            let outcome = answer.as_ref().map_or(PushResult::Unavailable, |it| it.result);
             // The path of an endpoint identifies a device, so it is not logged.
-            tracing::debug!(?authority, ?status, "posted a push");
-            _ = result.set(status.map_or(PushResult::Unavailable, classify_status));
+            tracing::debug!(?authority, ?outcome, "posted a push");
+            if !matches!(outcome, PushResult::Accepted | PushResult::Expired) {
+                failures.log_failure(authority.as_ref().map_or("", |it| it.as_str()), &answer);
+            }
+            _ = result.set(outcome);
         });
     }
 }
@@ -179,23 +206,8 @@ fn build_request(
     }));
     let body = serde_json::json!({ "conversations": conversations, "notification_count": content.notification_count });
     let mut request = builder.with_valid_duration(TIME_TO_LIVE).build(body.to_string())?;
+    request.body_mut()[RECORD_SIZE_RANGE].copy_from_slice(&RECORD_SIZE_BYTES.to_be_bytes());
     request.headers_mut().insert(header::AUTHORIZATION, authorization);
     request.headers_mut().insert("urgency", HeaderValue::from_static("high"));
     Ok(request)
-}
-
-async fn post_request(client: &HttpClient, request: Request<Vec<u8>>) -> Result<StatusCode> {
-    let (head, mut body) = client.request(request.map(Full::from)).await?.into_parts();
-    // HTTP/1.1 reuses a connection only after the whole body.
-    while let Some(Ok(_)) = body.frame().await {}
-    Ok(head.status)
-}
-
-fn classify_status(status: StatusCode) -> PushResult {
-    match status.as_u16() {
-        200..300 => PushResult::Accepted,
-        404 | 410 => PushResult::Expired,
-        408 | 429 | 500.. => PushResult::Unavailable,
-        _ => PushResult::Refused,
-    }
 }

@@ -48,7 +48,7 @@ pub use archive::{
 };
 pub use calls::{CellCall, CellReply, WorkerCall, WorkerReply};
 pub use host::{CallOptions, Host, JobOutput, Permit, REQUEST_TIMEOUT, RETRY_DELAY};
-pub use messaging::{StreamCredit, StreamRequest};
+pub use messaging::{StreamCredit, StreamProgress, StreamRequest};
 pub use page_position::PagePosition;
 pub use publishing::CachedPage;
 pub use push::MemoryPushSender;

@@ -1,13 +1,17 @@
 //! The push subscriptions of a cell's sessions. A subscription ends with its session.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::PushSubscription;
 use zimra_protocol::limits::MAX_PUSH_SUBSCRIPTIONS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
 use crate::accounts::{self, WriteFingerprint};
-use crate::checkpoint::checkpoint_fields;
-use crate::{CellState, Effects, Table, define_requests};
+use crate::messaging::ChangeKind;
+use crate::streams::StreamKey;
+use crate::{CellState, Effects, Rules, Table, define_requests};
 
 /// Replaces or removes the subscription of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,7 +28,7 @@ pub struct SetSubscription {
     pub now: Timestamp,
 }
 
-/// Removes a subscription that its push service no longer knows.
+/// The [`ExpireRevision`] of the rules before [`Rules::V0_7`], which also removed a later subscription.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExpireSubscription {
     /// The account.
@@ -33,10 +37,22 @@ pub struct ExpireSubscription {
     pub endpoint: String,
 }
 
+/// Removes a subscription that its push service no longer knows, unless it has been replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpireRevision {
+    /// The account.
+    pub index: u32,
+    /// The session.
+    pub session_number: u32,
+    /// The result of [`Subscriptions::get_revision`] before the push.
+    pub revision: u64,
+}
+
 define_requests! {
     Push: Command -> Outcome {
         SetSubscription -> (),
         ExpireSubscription -> (),
+        ExpireRevision -> (),
     }
 }
 
@@ -45,18 +61,100 @@ define_requests! {
 pub struct Effect {
     /// The account.
     pub index: u32,
-    /// The position of its inbox before that message.
-    pub position: u64,
+    /// What it has received.
+    pub arrival: Box<Arrival>,
+}
+
+/// What numbers the records of an [`Arrival`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// A row of the account's inbox.
+    Conversation(ConversationKey),
+    /// The account's notifications.
+    Notifications,
+}
+
+/// Consecutive new records of one source.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Their source.
+    pub source: Source,
+    /// Their numbers.
+    pub sequences: Range<u64>,
+    /// The positions of the inbox before and after them.
+    pub positions: Range<u64>,
+}
+
+impl Arrival {
+    /// Extends the ranges to those of `other`, which has the same source.
+    pub fn merge(&mut self, other: &Self) {
+        for (range, other) in
+            [(&mut self.sequences, &other.sequences), (&mut self.positions, &other.positions)]
+        {
+            *range = range.start.min(other.start)..range.end.max(other.end);
+        }
+    }
+}
+
+/// Lists what `owner` has received after `position` of its inbox. If those changes have left the log,
+/// that is all notifications, and all records of the rows that have been active since.
+pub fn list_arrivals(state: &CellState, owner: AccountKey, position: u64) -> Vec<Arrival> {
+    let inboxes = &state.messaging.inboxes;
+    let Ok(changes) = inboxes.list_changes(owner, position) else {
+        let rows = inboxes.list_active_conversations(owner, position).filter_map(|conversation| {
+            let row = inboxes.get_row(owner, conversation)?;
+            Some((Source::Conversation(conversation), row.progress.last_sequence))
+        });
+        let last_notification = state.streams.get_last_sequence(StreamKey::Notifications(owner));
+        let build_arrival = |(source, last_sequence)| Arrival {
+            source,
+            sequences: 1..last_sequence + 1,
+            positions: position..inboxes.get_last_position(owner),
+        };
+        return rows
+            .chain([(Source::Notifications, last_notification)])
+            .map(build_arrival)
+            .collect();
+    };
+    let mut arrivals = BTreeMap::<_, Arrival>::new();
+    for change in changes {
+        let source = match change.kind {
+            ChangeKind::Message => Source::Conversation(change.conversation),
+            ChangeKind::Notification => Source::Notifications,
+            _ => continue,
+        };
+        let sequences = change.sequence..change.sequence + 1;
+        let arrival =
+            Arrival { source, sequences, positions: change.position - 1..change.position };
+        arrivals.entry(source).and_modify(|it| it.merge(&arrival)).or_insert(arrival);
+    }
+    arrivals.into_values().collect()
+}
+
+/// Adds an [`Effect`] for the notification `sequence`, which is the last change of the inbox of `owner`.
+pub(crate) fn report_notification(
+    state: &CellState,
+    owner: AccountKey,
+    sequence: u64,
+    effects: &mut Effects,
+) {
+    if state.push.accounts.get(&owner.index).is_some() {
+        let position = state.messaging.inboxes.get_last_position(owner);
+        let (sequences, positions) = (sequence..sequence + 1, position.saturating_sub(1)..position);
+        let arrival = Box::new(Arrival { source: Source::Notifications, sequences, positions });
+        effects.push(crate::Effect::Push(Effect { index: owner.index, arrival }));
+    }
 }
 
 /// The subscriptions of one cell.
 #[derive(Default)]
 pub struct Subscriptions {
     /// By account index, each session's number and subscription, oldest first. No list is empty.
-    accounts: Table<u32, Vec<(u32, PushSubscription)>>,
+    pub(crate) accounts: Table<u32, Vec<(u32, PushSubscription)>>,
+    /// By account index and session number, for each subscription that was set under [`Rules::V0_7`].
+    pub(crate) revisions: Table<(u32, u32), u64>,
+    pub(crate) last_revision: Option<u64>,
 }
-
-checkpoint_fields!(Subscriptions { accounts });
 
 impl Subscriptions {
     /// Lists the session numbers and subscriptions of the account `index`.
@@ -64,9 +162,16 @@ impl Subscriptions {
         self.accounts.get(&index).map_or(&[], Vec::as_slice)
     }
 
+    /// Returns a number that no later subscription of the session has.
+    pub fn get_revision(&self, index: u32, session_number: u32) -> u64 {
+        self.revisions.get(&(index, session_number)).copied().unwrap_or(0)
+    }
+
     fn retain_subscriptions(&mut self, index: u32, keep: impl Fn(u32, &PushSubscription) -> bool) {
         let Some(subscriptions) = self.accounts.get_mut(&index) else { return };
-        subscriptions.retain(|(session_number, subscription)| keep(*session_number, subscription));
+        for (number, _) in subscriptions.extract_if(.., |(number, it)| !keep(*number, it)) {
+            self.revisions.remove(&(index, number));
+        }
         if subscriptions.is_empty() {
             self.accounts.remove(&index);
         }
@@ -79,8 +184,16 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
             Outcome::SetSubscription(set_subscription(state, command)?)
         }
         Command::ExpireSubscription(ExpireSubscription { index, endpoint }) => {
-            state.push.retain_subscriptions(index, |_, it| it.endpoint != endpoint);
+            if state.clock.get_rules() < Rules::V0_7 {
+                state.push.retain_subscriptions(index, |_, it| it.endpoint != endpoint);
+            }
             Outcome::ExpireSubscription(())
+        }
+        Command::ExpireRevision(ExpireRevision { index, session_number, revision }) => {
+            if state.push.get_revision(index, session_number) == revision {
+                state.push.retain_subscriptions(index, |number, _| number != session_number);
+            }
+            Outcome::ExpireRevision(())
         }
     })
 }
@@ -98,8 +211,17 @@ fn set_subscription(state: &mut CellState, command: SetSubscription) -> Result<(
         number != session_number && Some(&it.endpoint) != endpoint
     });
     if let Some(subscription) = subscription {
+        if let all @ &[(oldest, _), ..] = state.push.list_subscriptions(index)
+            && all.len() >= MAX_PUSH_SUBSCRIPTIONS
+        {
+            state.push.retain_subscriptions(index, |number, _| number != oldest);
+        }
+        if state.clock.get_rules() >= Rules::V0_7 {
+            let revision = state.push.last_revision.get_or_insert(0);
+            *revision += 1;
+            state.push.revisions.insert((index, session_number), *revision);
+        }
         let subscriptions = state.push.accounts.get_or_default(index);
-        subscriptions.drain(..(subscriptions.len() + 1).saturating_sub(MAX_PUSH_SUBSCRIPTIONS));
         subscriptions.reserve_exact(1);
         subscriptions.push((session_number, *subscription));
     }
@@ -165,7 +287,12 @@ impl RowSnapshot {
         if read_state.count_unread(row.progress.last_sequence)
             > read_state.count_unread(last_sequence)
         {
-            effects.push(crate::Effect::Push(Effect { index: owner.index, position }));
+            let arrival = Box::new(Arrival {
+                source: Source::Conversation(conversation),
+                sequences: last_sequence + 1..row.progress.last_sequence + 1,
+                positions: position..state.messaging.inboxes.get_last_position(owner),
+            });
+            effects.push(crate::Effect::Push(Effect { index: owner.index, arrival }));
         }
     }
 }

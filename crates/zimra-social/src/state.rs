@@ -153,7 +153,7 @@ checkpoint_fields!(CellState {
     media,
     messaging.annotation_reaches,
     messaging.positions,
-    push,
+    push.accounts,
     engagement,
     follow_histories.backfills,
     recovery_codes,
@@ -182,6 +182,8 @@ checkpoint_fields!(CellState {
     messaging.row_checks,
     messaging.lost_conversations,
     messaging.sent_positions,
+    push.revisions,
+    push.last_revision,
 });
 
 impl CellState {

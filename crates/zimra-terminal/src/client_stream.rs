@@ -29,6 +29,21 @@ pub(crate) struct StreamState {
     pub(crate) has_unsent_response: AtomicBool,
     /// What remains of [`READ_BUDGET_BYTES`] in the current poll.
     pub(crate) read_budget_bytes: AtomicUsize,
+    /// Set if the client may not have read all output. Its system resets a connection that is closed
+    /// with unread input, and one that acknowledges nothing times out.
+    pub(crate) has_lost_output: AtomicBool,
+}
+
+impl StreamState {
+    /// Returns `poll`, which is a result of the socket.
+    fn record_failure<T>(&self, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        // That kind is an orderly end without the closing alert of TLS.
+        if matches!(&poll, Poll::Ready(Err(error)) if error.kind() != io::ErrorKind::UnexpectedEof)
+        {
+            self.has_lost_output.store(true, Ordering::Relaxed);
+        }
+        poll
+    }
 }
 
 pub(crate) struct ClientStream<S> {
@@ -56,7 +71,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.is_http2 != Some(true) {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
+            let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+            return self.state.record_failure(result);
         }
         let budget_bytes = self.state.read_budget_bytes.load(Ordering::Relaxed);
         if budget_bytes == 0 {
@@ -67,7 +83,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
         let mut stream = stream.take(budget_bytes as u64);
         let result = Pin::new(&mut stream).poll_read(context, buffer);
         state.read_budget_bytes.store(stream.limit() as usize, Ordering::Relaxed);
-        result
+        state.record_failure(result)
     }
 }
 
@@ -95,7 +111,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
             self.unsent_problem = response;
             return Poll::Ready(Ok(output.len()));
         }
-        Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, buffers);
+        self.state.record_failure(result)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -115,12 +132,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
                 byte_count => drop(unsent_problem.drain(..byte_count)),
             }
         }
-        if Pin::new(&mut self.stream).poll_flush(context)?.is_pending() {
-            self.state.has_output.store(true, Ordering::Relaxed);
+        if state.record_failure(Pin::new(&mut *stream).poll_flush(context))?.is_pending() {
+            state.has_output.store(true, Ordering::Relaxed);
             return Poll::Pending;
         }
-        if self.state.is_event_stream.load(Ordering::Relaxed)
-            && let Poll::Ready([]) = Pin::new(&mut self.stream).poll_fill_buf(context)?
+        if state.is_event_stream.load(Ordering::Relaxed)
+            && let Poll::Ready([]) =
+                state.record_failure(Pin::new(stream).poll_fill_buf(context))?
         {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }

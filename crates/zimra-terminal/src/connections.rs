@@ -174,6 +174,9 @@ impl Connections {
             state.has_unsent_response.store(true, Ordering::Relaxed);
             let mut request = request.map(Body::new);
             request.extensions_mut().insert(ConnectInfo(address));
+            if request.uri().path() == "/v1/events" {
+                request.extensions_mut().insert(state.clone());
+            }
             let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
             let is_body_read = has_http1_body.then(|| track_completion(request.body_mut()));
             let (active_request, state) = (ActiveRequest::new(request_count), state.clone());

@@ -37,6 +37,7 @@ const RULES_BY_FIELD = {
 	display_name: "A name must be one short line of visible text.",
 	title: "A title must be one short line of visible text.",
 	recovery_code: "A recovery code has 32 digits and letters from a to f.",
+	endpoint: "The operator has not permitted this browser's push service.",
 	bio: "The bio is too long.",
 	text: "The text is too long.",
 	byte_count: "A file must have between 1 byte and 1 MB.",

@@ -15,6 +15,7 @@ worker.addEventListener("fetch", event => {
 	event.respondWith(match.then(file => file ?? fetch(pathname)));
 });
 worker.addEventListener("push", event => event.waitUntil(showPush(event.data.json())));
+worker.addEventListener("pushsubscriptionchange", event => event.waitUntil(renewSubscription()));
 worker.addEventListener("notificationclick", event => {
 	event.notification.close();
 	event.waitUntil(worker.clients.openWindow(event.notification.data));
@@ -32,14 +33,35 @@ function showPush({conversations, notification_count: count}) {
 	return Promise.all(notifications.map(it => worker.registration.showNotification("Zimra", it)));
 }
 
+/** Replaces a subscription that the browser has ended, for the session that turned pushes on. */
+async function renewSubscription() {
+	const stored = await (await caches.match("/push", {cacheName: "zimra.push"}))?.json();
+	if (!stored) return;
+	const {token, applicationServerKey} = stored;
+	// This returns the browser's own replacement, if it has made one.
+	const options = {userVisibleOnly: true, applicationServerKey};
+	const body = JSON.stringify(await worker.registration.pushManager.subscribe(options));
+	const headers = {
+		Authorization: `Bearer ${token}`,
+		"Content-Type": "application/json",
+		"Idempotency-Key": crypto.randomUUID(),
+	};
+	// The browser sends the event once, and ends its handler after a few minutes.
+	for (let delayMs = 1000; delayMs < 100_000; delayMs *= 2) {
+		const response = await fetch("/v1/push", {method: "PUT", headers, body}).catch(() => null);
+		if (response && response.status < 500 && response.status !== 429) return;
+		await new Promise(resolve => setTimeout(resolve, delayMs));
+	}
+}
+
 async function cacheFiles() {
 	await (await caches.open(FILES.version)).addAll(FILES.paths);
 	await worker.skipWaiting();
 }
 
 async function takeOverPages() {
-	// The other cache has the files of the outbox.
-	const keptNames = [FILES.version, "zimra.files"];
+	// The other caches have the files of the outbox, and what renews a subscription.
+	const keptNames = [FILES.version, "zimra.files", "zimra.push"];
 	const oldVersions = (await caches.keys()).filter(version => !keptNames.includes(version));
 	await Promise.all(oldVersions.map(version => caches.delete(version)));
 	await worker.clients.claim();

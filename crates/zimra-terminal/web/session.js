@@ -54,7 +54,10 @@ function endSession() {
 	controller.abort();
 	showCodeReminder();
 	// A restore keeps the token, and the drafts.
-	if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) sessionStorage.clear();
+	if (!localStorage.getItem(STORAGE_KEY)?.includes(`${credentials?.token}`)) {
+		sessionStorage.clear();
+		globalThis.caches?.delete("zimra.push");
+	}
 	location.replace("/");
 }
 

@@ -95,6 +95,11 @@ pub enum Command {
         key: u64,
         size_bytes: usize,
     },
+    /// The reader of a stream that is about to close may lack the events after `cursor`.
+    ReportCursor {
+        key: u64,
+        cursor: Cursor,
+    },
     CloseStream {
         key: u64,
     },
@@ -237,6 +242,9 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             }
             Command::ReportProgress { key, size_bytes } => {
                 self.streams.handle_progress(key, size_bytes, &mut self.context)
+            }
+            Command::ReportCursor { key, cursor } => {
+                self.streams.report_cursor(key, cursor, &mut self.context)
             }
             Command::CloseStream { key } => self.streams.close_stream(key, &mut self.context),
         }

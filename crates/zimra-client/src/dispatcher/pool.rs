@@ -201,6 +201,7 @@ impl<N: Network> Pool<N> {
             | ClientFrame::WatchLease { .. }
             | ClientFrame::Probe { .. }
             | ClientFrame::AddCredit { .. }
+            | ClientFrame::ReportCursor { .. }
             | ClientFrame::Acknowledge => {}
         }
         // Only further samples lower a raised timeout.

@@ -298,6 +298,20 @@ impl Streams {
         self.streams.insert(key, stream);
     }
 
+    pub(super) fn report_cursor<N: Network>(
+        &self,
+        key: u64,
+        cursor: Cursor,
+        context: &mut Context<N>,
+    ) {
+        let subscription = self.streams.get(&key).and_then(|it| it.subscription);
+        if let Some(Subscription { id, satellite, state, .. }) = subscription
+            && state != SubscriptionState::AwaitingConnection
+        {
+            context.try_send(satellite, &ClientFrame::ReportCursor { id, cursor });
+        }
+    }
+
     pub(super) fn close_stream<N: Network>(&mut self, key: u64, context: &mut Context<N>) {
         let Some(mut stream) = self.streams.remove(&key) else { return };
         stream.unsubscribe(&mut self.keys, context);

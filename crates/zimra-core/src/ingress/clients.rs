@@ -13,7 +13,8 @@ use zimra_protocol::api::{ClientFrame, Request, RequestTiming, Response, ServerF
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_replication::ReadTicket;
 use zimra_service::{
-    CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamCredit, StreamRequest,
+    CallOptions, Permit, REQUEST_TIMEOUT, ReplyWindow, Service, StreamCredit, StreamProgress,
+    StreamRequest,
 };
 use zimra_social::PREFETCH_BATCH_LENGTH;
 
@@ -32,7 +33,7 @@ use crate::worker::{TaskHandle, Worker};
 pub(crate) const PASSWORD_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The open event streams of one connection, by the id that the client chose.
-type Streams = Rc<RefCell<BTreeMap<u64, (TaskHandle, StreamCredit)>>>;
+type Streams = Rc<RefCell<BTreeMap<u64, (TaskHandle, StreamCredit, StreamProgress)>>>;
 
 struct Connection {
     terminal: u64,
@@ -82,9 +83,12 @@ impl Clients {
         }
     }
 
-    /// Cancels the connection's event streams. Its requests run to completion.
+    /// Cancels the connection's event streams, whose readers may lack any of their events. Its requests run to completion.
     pub(crate) fn close_connection(&mut self, connection: ConnectionId) {
-        self.connections.remove(&connection);
+        let Some(Connection { streams, .. }) = self.connections.remove(&connection) else { return };
+        for (_, _, progress) in streams.take().into_values() {
+            progress.finish_stream(&self.context.service, None);
+        }
     }
 
     /// `age` is the time for which `frame` waited before this turn.
@@ -130,14 +134,22 @@ impl Clients {
                 credit_bytes,
                 backlog_limit,
             } => {
-                let credit = StreamCredit::new(credit_bytes);
-                let request = StreamRequest { id, token, since, is_resumed, credit, backlog_limit };
+                let (credit, progress) =
+                    (StreamCredit::new(credit_bytes), StreamProgress::default());
+                let request =
+                    StreamRequest { id, token, since, is_resumed, credit, progress, backlog_limit };
                 self.start_stream(connection, streams, window.clone(), request)
             }
             ClientFrame::Unsubscribe { id } => _ = streams.borrow_mut().remove(&id),
             ClientFrame::AddCredit { id, credit_bytes } => {
-                if let Some((_, credit)) = streams.borrow().get(&id) {
+                if let Some((_, credit, _)) = streams.borrow().get(&id) {
                     credit.add_bytes(credit_bytes);
+                }
+            }
+            ClientFrame::ReportCursor { id, cursor } => {
+                let stream = streams.borrow_mut().remove(&id);
+                if let Some((_, _, progress)) = stream {
+                    progress.finish_stream(&self.context.service, Some(cursor));
                 }
             }
             ClientFrame::Acknowledge => window.handle_acknowledgement(),
@@ -237,6 +249,7 @@ impl Clients {
         request: StreamRequest,
     ) {
         let (id, token, credit) = (request.id, request.token, request.credit.clone());
+        let progress = request.progress.clone();
         let (context, open_streams) = (self.context.clone(), Rc::downgrade(streams));
         let task = self.context.worker.spawn_cancellable_task(async move {
             let RequestContext { worker, groups, scheduler, service, .. } = &*context;
@@ -259,7 +272,7 @@ impl Clients {
                 streams.borrow_mut().remove(&id);
             }
         });
-        streams.borrow_mut().insert(id, (task, credit));
+        streams.borrow_mut().insert(id, (task, credit, progress));
     }
 }
 

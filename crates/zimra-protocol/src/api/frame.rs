@@ -44,6 +44,16 @@ pub enum ClientFrame {
     Probe { token: Token },
     /// Increases the credit of an event stream.
     AddCredit { id: u64, credit_bytes: u32 },
+    /// Precedes the last [`Self::Unsubscribe`] of a stream, whose reader may lack the events after `cursor`.
+    /// Those get a push.
+    ReportCursor { id: u64, cursor: Cursor },
+}
+
+impl ClientFrame {
+    /// Returns whether a satellite of `release` decodes the frame. It needs none that it does not.
+    pub fn is_supported_by(&self, release: u32) -> bool {
+        release >= 7 || !matches!(self, Self::ReportCursor { .. })
+    }
 }
 
 /// A frame from a satellite.

@@ -23,6 +23,7 @@ use super::event_batch::{EventBatch, Subscription, read_batch, read_first_batch}
 use super::lists::encrypt_cursor;
 use super::stream_credit::StreamCredit;
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
+use super::stream_progress::{StreamProgress, record_poll};
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
@@ -43,6 +44,7 @@ pub struct StreamRequest {
     pub since: Option<Cursor>,
     pub is_resumed: bool,
     pub credit: StreamCredit,
+    pub progress: StreamProgress,
     pub backlog_limit: Option<u32>,
 }
 
@@ -109,7 +111,7 @@ pub(crate) async fn stream_events(
 
 async fn run_stream(
     service: &Service,
-    StreamRequest { id, token, since, is_resumed, credit, backlog_limit }: StreamRequest,
+    StreamRequest { id, token, since, is_resumed, credit, progress, backlog_limit }: StreamRequest,
     window: &ReplyWindow,
 ) -> Result<Infallible, Error> {
     let session = decrypt_session(service, &token)?;
@@ -162,6 +164,7 @@ async fn run_stream(
             // The client resumes from its last frame, and would pass these changes after each handoff.
             Box::pin(sink.send_frame(Vec::new(), position, false)).await;
         }
+        progress.record_batch(session, poll.subscription.position, position);
         (poll.subscription.position, poll.is_first) = (Some(position), false);
         (poll.subscription.limit, poll.duration) = match next_limit {
             Some(limit) => (limit, Duration::ZERO),
@@ -306,7 +309,7 @@ async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<Event
         true => Box::pin(read_first_batch(service, &poll.subscription)).await?,
         false => read_batch(service, &poll.subscription, false).await?,
     };
-    crate::push::record_stream_read(service, poll.subscription.session);
+    record_poll(service, &poll.subscription, &batch, poll.is_first && !poll.is_resumed);
     if poll.is_first && !poll.is_resumed {
         service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
     }
@@ -354,9 +357,7 @@ pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<
         Either::Left((result, _)) => result?,
         Either::Right(_) => return Ok(batch),
     }
-    let batch = read_batch(service, &poll.subscription, poll.is_first).await?;
-    crate::push::record_stream_read(service, poll.subscription.session);
-    Ok(batch)
+    read_batch(service, &poll.subscription, poll.is_first).await
 }
 
 #[cfg(test)]

@@ -39,6 +39,7 @@ mod sender_erasure;
 mod stream_credit;
 mod stream_passes;
 mod stream_position;
+mod stream_progress;
 mod stream_turns;
 #[cfg(test)]
 mod tests;
@@ -68,8 +69,10 @@ pub(crate) use notices::{
     accept_attachment, build_envelopes, build_series_envelope, complete_notice,
 };
 pub(crate) use promotions::promote_members;
+pub(crate) use recounts::recount_rows;
 pub(crate) use sender_erasure::{ERASURE_CALL_INTERVAL, EraseSender, commit_hidden_names};
 pub use stream_credit::StreamCredit;
+pub use stream_progress::StreamProgress;
 
 use crate::Service;
 use crate::accounts::admit_read;

@@ -34,7 +34,7 @@ pub(super) fn create_recount_error() -> Error {
 }
 
 /// Recounts those of `conversations` that need it, and whose cells answer.
-pub(super) async fn recount_rows(
+pub(crate) async fn recount_rows(
     service: &Service,
     reader: AccountKey,
     conversations: Vec<ConversationKey>,

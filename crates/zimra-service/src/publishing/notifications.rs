@@ -19,7 +19,7 @@ use super::reply_removal::check_removal;
 use crate::Service;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
-pub(super) async fn list_notifications(
+pub(crate) async fn list_notifications(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,

@@ -1,238 +1,242 @@
-//! Decides when an account's sessions get a push.
+//! Decides when a session gets a push.
 //!
-//! The worker that held the cell when a message arrived runs one task for that account, also after a
-//! handoff. The task asks the present holder what is still unread, so a push respects whatever was
+//! The worker that held the cell when a message arrived runs one task for each subscribed session, also
+//! after a handoff. The task asks the present holder what is still unread, so a push respects whatever was
 //! committed before it. Nothing of this is replicated: a crash loses the pushes that wait.
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Reverse;
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use zimra_protocol::api::{PushContent, PushSubscription, UnreadConversation};
-use zimra_protocol::limits::{MAX_PUSH_CONVERSATIONS, MAX_PUSH_SUBSCRIPTIONS, PUSH_INTERVAL};
+use zimra_protocol::limits::PUSH_INTERVAL;
 use zimra_protocol::{
-    AccountKey, CellId, ConversationKey, Error, PUSH_TIMEOUT, Priority, PushResult, SessionKey,
+    AccountKey, CellId, Error, MonotonicTime, PUSH_TIMEOUT, Priority, PushResult, SessionKey,
 };
-use zimra_social::CellState;
-use zimra_social::engagement::count_new_notifications;
-use zimra_social::messaging::{ChangeKind, ReadState, should_notify};
-use zimra_social::push::{Effect, ExpireSubscription};
+use zimra_social::Rules;
+use zimra_social::messaging::should_notify;
+use zimra_social::push::{
+    Arrival, Effect, ExpireRevision, ExpireSubscription, Source, list_arrivals,
+};
 
-use crate::messaging::exclude_withheld;
+use super::content::{BuildPush, BuildSessionPush, Push, SessionPush, build_session_push};
+use super::pending::{Pending, STREAM_WAIT};
 use crate::{CallOptions, Service};
 
-/// The time in which an event stream can take a message, which then needs no push.
-const STREAM_WAIT: Duration = Duration::from_secs(1);
-/// Of one push, [`PUSH_INTERVAL`] apart.
-const MAX_ATTEMPTS: u8 = 4;
+/// Bounds the rate at which a session's task asks for a push that turns out to be empty.
+const MIN_BUILD_INTERVAL: Duration = Duration::from_millis(250);
 const _: () = assert!(PUSH_TIMEOUT.as_secs() < PUSH_INTERVAL.as_secs());
 
 #[derive(Default)]
 pub(crate) struct WorkerState {
-    /// Each account that has a task, with what that task has yet to take.
-    accounts: RefCell<FxHashMap<AccountKey, Option<Pending>>>,
+    /// Each session that has a task.
+    sessions: RefCell<FxHashMap<SessionKey, Pending>>,
     accepted_count: Cell<u64>,
     failure_count: Cell<u64>,
 }
 
-/// The messages of an account after one position of its inbox.
-#[derive(Clone)]
-struct Pending {
-    position: u64,
-    /// The sessions that have learned of all of them.
-    informed_sessions: SmallVec<[u32; MAX_PUSH_SUBSCRIPTIONS]>,
-    attempt_count: u8,
-}
-
-/// Asks for the push about the messages after `position` in the inbox of the account `index`.
+/// Tells a session's cell that its reader may lack the events after `position`, which a stream had taken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BuildPush {
-    index: u32,
+pub struct ReportLostEvents {
+    session: SessionKey,
     position: u64,
 }
 
-/// The reply to [`BuildPush`]. It has no recipient if there is nothing to report.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Push {
-    recipients: Vec<(u32, PushSubscription)>,
-    content: PushContent,
+fn get_call_options() -> CallOptions {
+    CallOptions { priority: Priority::Bulk, ..CallOptions::default() }
 }
 
-pub(crate) fn handle_effect(service: &Service, cell: CellId, Effect { index, position }: Effect) {
+pub(crate) fn handle_effect(service: &Service, cell: CellId, Effect { index, arrival }: Effect) {
+    let (account, now) = (AccountKey { cell, index }, service.host.get_time().wall);
+    let Some(state) = service.host.peek_cell(cell) else { return };
+    if let Source::Conversation(conversation) = arrival.source
+        && !should_notify(&state, account, conversation, now)
+    {
+        return;
+    }
+    for &(number, _) in state.push.list_subscriptions(index) {
+        add_arrival(service, SessionKey { account, number }, (*arrival).clone());
+    }
+}
+
+fn add_arrival(service: &Service, session: SessionKey, arrival: Arrival) {
     if service.shared.push_sender.is_none() {
         return;
     }
-    let (account, mut accounts) = (AccountKey { cell, index }, service.push.accounts.borrow_mut());
-    let pending = accounts.entry(account).or_insert_with(|| {
-        service.spawn_task(async move |service| deliver_pushes(&service, account).await);
-        None
+    let mut sessions = service.push.sessions.borrow_mut();
+    let pending = sessions.entry(session).or_insert_with(|| {
+        service.spawn_task(async move |service| deliver_pushes(&service, session).await);
+        Pending::default()
     });
-    let position = pending.as_ref().map_or(position, |it| it.position.min(position));
-    *pending = Some(Pending { position, informed_sessions: SmallVec::new(), attempt_count: 0 });
+    pending.add_arrival(arrival, service.host.get_time().monotonic);
 }
 
-/// Records that an event stream of `session` has read its inbox.
-pub(crate) fn record_stream_read(service: &Service, session: SessionKey) {
-    if let Some(Some(pending)) = service.push.accounts.borrow_mut().get_mut(&session.account)
-        && !pending.informed_sessions.contains(&session.number)
+/// Returns `None` unless `session` has a task.
+fn update_pending<T>(
+    service: &Service,
+    session: SessionKey,
+    update: impl FnOnce(&mut Pending) -> T,
+) -> Option<T> {
+    service.push.sessions.borrow_mut().get_mut(&session).map(update)
+}
+
+/// Records that a stream of `session` has opened, and replays nothing up to `omitted_position`.
+pub(crate) fn record_stream_start(service: &Service, session: SessionKey, omitted_position: u64) {
+    update_pending(service, session, |it| it.set_omitted_position(omitted_position));
+}
+
+/// Records that a stream of `session` has sent its client everything up to `position`.
+pub(crate) fn record_stream_position(service: &Service, session: SessionKey, position: u64) {
+    update_pending(service, session, |it| it.remove_taken(position));
+}
+
+/// Makes the unread messages and notifications after `position` pending again.
+pub(crate) fn report_lost_events(service: &Service, session: SessionKey, position: u64) {
+    let (cell, call) = (session.account.cell, ReportLostEvents { session, position });
+    if service.shared.push_sender.is_some()
+        && handle_lost_events(service, &call).is_err()
+        && service.get_cluster_rules() >= Rules::V0_7
     {
-        pending.informed_sessions.push(session.number);
+        service.spawn_task(async move |service| {
+            _ = service.call_cell_with(cell, call, get_call_options()).await;
+        });
     }
 }
 
-async fn deliver_pushes(service: &Service, account: AccountKey) {
-    let accounts = &service.push.accounts;
-    let take_pending = || accounts.borrow_mut().get_mut(&account).and_then(Option::take);
-    while accounts.borrow()[&account].is_some() {
-        service.sleep_for(STREAM_WAIT).await;
-        let Some(mut pending) = take_pending() else { break };
-        pending.attempt_count += 1;
-        if Box::pin(attempt_push(service, account, &mut pending)).await
-            || pending.attempt_count == MAX_ATTEMPTS
-        {
+/// Runs on the holder of the session's cell.
+pub(super) fn handle_lost_events(
+    service: &Service,
+    &ReportLostEvents { session, position }: &ReportLostEvents,
+) -> Result<(), Error> {
+    let state = service.host.read_cell(session.account.cell)?;
+    if state.push.list_subscriptions(session.account.index).iter().any(|it| it.0 == session.number)
+    {
+        for arrival in list_arrivals(&state, session.account, position) {
+            add_arrival(service, session, arrival);
+        }
+        // Another stream of the session may have taken them, which its next poll shows.
+        crate::messaging::wake_streams(service, session.account);
+    }
+    Ok(())
+}
+
+/// An endpoint, and the time before which its service wants no further push.
+type Throttle = Option<(String, MonotonicTime)>;
+
+async fn deliver_pushes(service: &Service, session: SessionKey) {
+    let mut throttle = None;
+    while let Some(due_at) = update_pending(service, session, |it| it.get_due_time()).flatten() {
+        let now = service.host.get_time().monotonic;
+        if due_at > now {
+            // No new arrival is due sooner than `STREAM_WAIT`.
+            service.sleep_for(STREAM_WAIT.min(due_at - now)).await;
             continue;
         }
-        let newer = take_pending().map(|it| Pending { position: pending.position, ..it });
-        accounts.borrow_mut().insert(account, newer.or(Some(pending)));
+        Box::pin(attempt_push(service, session, &mut throttle)).await;
+        let elapsed = service.host.get_time().monotonic - now;
+        service.sleep_for(MIN_BUILD_INTERVAL.saturating_sub(elapsed)).await;
     }
-    accounts.borrow_mut().remove(&account);
+    service.push.sessions.borrow_mut().remove(&session);
 }
 
-/// Pushes to the sessions that `pending` does not list, and adds those that need no further attempt.
-/// Returns whether that is all of them. It takes [`PUSH_INTERVAL`] unless there was nothing to send.
-async fn attempt_push(service: &Service, account: AccountKey, pending: &mut Pending) -> bool {
-    let (Some(sender), AccountKey { cell, index }) = (&service.shared.push_sender, account) else {
-        return true;
+/// Settles or postpones each due arrival. It takes [`PUSH_INTERVAL`] unless there was nothing to send.
+async fn attempt_push(service: &Service, session: SessionKey, throttle: &mut Throttle) {
+    let now = service.host.get_time().monotonic;
+    let mut arrivals = update_pending(service, session, |it| it.list_due(now)).unwrap_or_default();
+    let postpone_arrivals = |arrivals: &[Arrival], has_failed| {
+        update_pending(service, session, |pending| {
+            arrivals
+                .iter()
+                .for_each(|it| pending.postpone_arrival(it, now + PUSH_INTERVAL, has_failed))
+        });
     };
-    let options = CallOptions { priority: Priority::Bulk, ..CallOptions::default() };
-    let call = BuildPush { index, position: pending.position };
-    service.host.confirm_lease(cell).await;
-    let reply = match build_push(service, cell, &call).await {
-        Err(_) => service.call_cell_with(cell, call, options).await,
-        push => push,
+    let remove_records =
+        |ends: &_| _ = update_pending(service, session, |it| it.remove_records(ends));
+    let Ok(mut push) = fetch_push(service, session, &arrivals).await else {
+        return postpone_arrivals(&arrivals, true);
     };
-    let mut is_complete = reply.is_ok();
-    let Push { mut recipients, content } = reply.unwrap_or_default();
-    // The operator may have removed an origin since the subscription.
-    recipients.retain(|(number, subscription)| {
-        !pending.informed_sessions.contains(number)
-            && service.cluster.push.is_permitted(&subscription.endpoint)
+    let is_unresolved = |it: &mut Arrival| push.unresolved_sources.contains(&it.source);
+    postpone_arrivals(&Vec::from_iter(arrivals.extract_if(.., is_unresolved)), true);
+    let unlisted = arrivals.extract_if(.., |it| !push.listed_ends.contains_key(&it.source));
+    remove_records(&list_ends(unlisted));
+
+    // A stream may have taken the rest meanwhile, and the operator may have removed the origin.
+    let has_pending = update_pending(service, session, |pending| {
+        arrivals.iter().any(|it| pending.has_source(it.source))
     });
-    if is_complete && recipients.is_empty() {
-        return true;
-    }
-    let pushes = Vec::from_iter(recipients.into_iter().map(|(number, subscription)| {
-        (number, subscription.endpoint.clone(), sender.start_push(subscription, content.clone()))
-    }));
-    service.sleep_for(PUSH_INTERVAL - STREAM_WAIT).await;
-    for (number, endpoint, result) in pushes {
-        let result = result.get().copied().unwrap_or(PushResult::Unavailable);
-        let WorkerState { accepted_count, failure_count, .. } = &service.push;
-        match result {
-            PushResult::Accepted => accepted_count.update(|count| count + 1),
-            PushResult::Refused | PushResult::Unavailable => {
-                failure_count.update(|count| count + 1)
-            }
-            PushResult::Expired => {
-                // If this fails, the next push gets the same answer.
-                let call = ExpireSubscription { index, endpoint };
-                _ = service.call_cell_with(cell, call, options).await;
-            }
-        }
-        match result {
-            PushResult::Unavailable => is_complete = false,
-            _ => pending.informed_sessions.push(number),
-        }
-    }
-    is_complete
-}
-
-/// A row that may be part of a push.
-struct UnreadRow {
-    activity_position: u64,
-    conversation: ConversationKey,
-    read_state: ReadState,
-    new_sequences: Range<u64>,
-}
-
-impl UnreadRow {
-    fn has_new_unread_message(&self) -> bool {
-        let Range { start, end } = self.new_sequences;
-        self.read_state.count_unread(end - 1) > self.read_state.count_unread(start - 1)
-    }
-}
-
-/// Lists the rows that have gained an unread message after `position` and may interrupt `owner`.
-fn list_unread_rows(
-    service: &Service,
-    state: &CellState,
-    owner: AccountKey,
-    position: u64,
-) -> Vec<UnreadRow> {
-    let (inboxes, now) = (&state.messaging.inboxes, service.host.get_time().wall);
-    // If the changes of a busy account have left its log, all unread messages count as new.
-    let changes = inboxes.list_changes(owner, position).into_iter().flatten();
-    let mut first_sequences = FxHashMap::default();
-    for change in changes.filter(|it| it.kind == ChangeKind::Message) {
-        first_sequences.entry(change.conversation).or_insert(change.sequence);
-    }
-
-    let build_row = |conversation: ConversationKey| {
-        let (row, peer) = (inboxes.get_row(owner, conversation)?, conversation.find_peer(owner));
-        let (read_state, last_sequence) = (
-            zimra_social::messaging::get_read_state(state, owner, row),
-            row.progress.last_sequence,
-        );
-        let first_sequence = first_sequences.get(&conversation).copied().unwrap_or(0);
-        let first_sequence = first_sequence.max(read_state.read_sequence + 1);
-        let (activity_position, new_sequences) =
-            (row.activity_position, first_sequence..last_sequence + 1);
-        Some(UnreadRow { activity_position, conversation, read_state, new_sequences }).filter(
-            |row| {
-                row.has_new_unread_message()
-                    && !peer.is_some_and(|it| state.publishing.is_blocking(owner.index, it))
-                    && should_notify(state, owner, conversation, now)
-            },
-        )
+    let subscription = push.subscription.take().filter(|(subscription, _)| {
+        has_pending == Some(true) && service.cluster.push.is_permitted(&subscription.endpoint)
+    });
+    let Some(((subscription, revision), sender)) =
+        subscription.zip(service.shared.push_sender.as_ref())
+    else {
+        return remove_records(&list_ends(arrivals.into_iter()));
     };
-    inboxes.list_active_conversations(owner, position).filter_map(build_row).collect()
+    let endpoint = subscription.endpoint.clone();
+    if throttle.as_ref().is_some_and(|it| it.0 == endpoint && now < it.1) {
+        return postpone_arrivals(&arrivals, false);
+    }
+
+    let result = sender.start_push(subscription, push.content);
+    let answered_by = service.host.get_time().monotonic + PUSH_TIMEOUT;
+    service.sleep_for(PUSH_INTERVAL).await;
+    let result = result.get().copied().unwrap_or(PushResult::Unavailable);
+    match result {
+        PushResult::Accepted => service.push.accepted_count.update(|count| count + 1),
+        PushResult::Expired => expire_subscription(service, session, &endpoint, revision).await,
+        _ => service.push.failure_count.update(|count| count + 1),
+    }
+    if let PushResult::Throttled(delay) = result {
+        *throttle = Some((endpoint, answered_by + delay));
+    }
+    if matches!(result, PushResult::Unavailable | PushResult::Throttled(_)) {
+        return postpone_arrivals(&arrivals, true);
+    }
+    // After a forced recovery, the holder may have fewer records than had arrived.
+    remove_records(&list_ends(arrivals.into_iter()));
+    remove_records(&push.listed_ends);
 }
 
-/// Runs on the holder of `cell`.
-pub(super) async fn build_push(
+fn list_ends(arrivals: impl Iterator<Item = Arrival>) -> BTreeMap<Source, u64> {
+    arrivals.map(|it| (it.source, it.sequences.end)).collect()
+}
+
+async fn fetch_push(
     service: &Service,
-    cell: CellId,
-    call: &BuildPush,
-) -> Result<Push, Error> {
-    let owner = AccountKey { cell, index: call.index };
-    let mut rows = list_unread_rows(service, &*service.host.read_cell(cell)?, owner, call.position);
-    rows.sort_unstable_by_key(|it| Reverse(it.activity_position));
-    let filter_row = async |mut row: UnreadRow| {
-        exclude_withheld(service, owner, row.conversation, &mut row.read_state).await?;
-        let last_sequence = row.new_sequences.end - 1;
-        Ok::<_, Error>(row.has_new_unread_message().then(|| UnreadConversation {
-            conversation_id: service.shared.cipher.encrypt_conversation(row.conversation),
-            last_sequence,
-            unread_count: row.read_state.count_unread(last_sequence),
-        }))
-    };
-    let items = stream::iter(rows).map(filter_row).buffered(MAX_PUSH_CONVERSATIONS);
-    let items = items.try_filter_map(future::ok).take(MAX_PUSH_CONVERSATIONS);
-    let conversations: Vec<_> = items.try_collect().await?;
-    let state = service.host.read_cell(cell)?;
-    let notification_count = count_new_notifications(&state, owner, call.position);
-    if conversations.is_empty() && notification_count == 0
-        || state.accounts.get_visible(owner.index).is_none()
-    {
-        return Ok(Push::default());
+    SessionKey { account: AccountKey { cell, index }, number: session_number }: SessionKey,
+    arrivals: &[Arrival],
+) -> Result<SessionPush, Error> {
+    let call = BuildSessionPush { index, session_number, arrivals: arrivals.to_vec() };
+    service.host.confirm_lease(cell).await;
+    if let Ok(push) = build_session_push(service, cell, &call).await {
+        return Ok(push);
+    } else if service.get_cluster_rules() >= Rules::V0_7 {
+        return service.call_cell_with(cell, call, get_call_options()).await;
     }
-    let recipients = state.push.list_subscriptions(owner.index).to_vec();
-    Ok(Push { recipients, content: PushContent { conversations, notification_count } })
+    let position = arrivals.iter().map(|it| it.positions.start).min().unwrap_or(u64::MAX);
+    let Push { recipients, content } =
+        service.call_cell_with(cell, BuildPush { index, position }, get_call_options()).await?;
+    let subscription = recipients.into_iter().find(|it| it.0 == session_number).map(|it| (it.1, 0));
+    let listed_ends = list_ends(call.arrivals.into_iter());
+    Ok(SessionPush { subscription, content, listed_ends, unresolved_sources: Vec::new() })
+}
+
+/// If this fails, the next push gets the same answer.
+async fn expire_subscription(
+    service: &Service,
+    session: SessionKey,
+    endpoint: &str,
+    revision: u64,
+) {
+    let (AccountKey { cell, index }, options) = (session.account, get_call_options());
+    if service.get_cluster_rules() >= Rules::V0_7 {
+        let call = ExpireRevision { index, session_number: session.number, revision };
+        _ = service.call_cell_with(cell, call, options).await;
+    } else {
+        let call = ExpireSubscription { index, endpoint: endpoint.into() };
+        _ = service.call_cell_with(cell, call, options).await;
+    }
 }
 
 pub(crate) fn list_metrics(service: &Service) -> Vec<(&'static str, u64)> {

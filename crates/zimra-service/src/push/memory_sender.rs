@@ -1,11 +1,13 @@
 //! [`MemoryPushSender`]: the push services of tests and simulations.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use zimra_protocol::api::{PushContent, PushSubscription};
 use zimra_protocol::{Error, PushResult, PushResultSlot, PushSender};
 
-/// Records each push. The end of an endpoint selects the result: `expired`, `unavailable` or any other.
+/// Records each push. The end of an endpoint selects the result: `expired`, `unavailable`,
+/// `throttled` or any other.
 #[derive(Default)]
 pub struct MemoryPushSender(Mutex<Vec<(String, PushContent)>>);
 
@@ -33,6 +35,7 @@ impl PushSender for MemoryPushSender {
         let result = match subscription.endpoint.rsplit('/').next() {
             Some("expired") => PushResult::Expired,
             Some("unavailable") => PushResult::Unavailable,
+            Some("throttled") => PushResult::Throttled(Duration::from_secs(900)),
             _ => PushResult::Accepted,
         };
         self.lock_pushes().push((subscription.endpoint, content));

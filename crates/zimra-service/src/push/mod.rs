@@ -1,15 +1,21 @@
 //! Web Push: the subscriptions of sessions, and the [delivery] of pushes.
 
+mod content;
 mod delivery;
 mod memory_sender;
+mod pending;
 
 use zimra_protocol::api::{PushStatus, PushSubscription, Response};
 use zimra_protocol::limits::MAX_PUSH_ENDPOINT_BYTES;
 use zimra_protocol::{Error, SessionKey};
-use zimra_social::push::{ExpireSubscription, SetSubscription};
+use zimra_social::push::{ExpireRevision, ExpireSubscription, SetSubscription};
 
-use delivery::{BuildPush, Push};
-pub(crate) use delivery::{WorkerState, handle_effect, list_metrics, record_stream_read};
+use content::{BuildPush, BuildSessionPush, Push, SessionPush};
+use delivery::ReportLostEvents;
+pub(crate) use delivery::{
+    WorkerState, handle_effect, list_metrics, record_stream_position, record_stream_start,
+    report_lost_events,
+};
 pub use memory_sender::MemoryPushSender;
 
 use crate::Service;
@@ -19,8 +25,11 @@ use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 
 define_cell_calls! {
     Push(service, cell, call) {
-        BuildPush -> Push = delivery::build_push(service, cell, call).await,
+        BuildPush -> Push = content::build_push(service, cell, call).await,
         ExpireSubscription -> () = service.propose_in_background(cell, call.clone()).await,
+        BuildSessionPush -> SessionPush = content::build_session_push(service, cell, call).await,
+        ExpireRevision -> () = service.propose_in_background(cell, call.clone()).await,
+        ReportLostEvents -> () = delivery::handle_lost_events(service, call),
     }
 }
 

@@ -16,7 +16,7 @@ use super::TestCluster;
 use zimra_protocol::api::ServerFrame;
 
 use crate::ReplyWindow;
-use crate::{Service, StreamCredit, StreamRequest};
+use crate::{Service, StreamCredit, StreamProgress, StreamRequest};
 
 /// A latitude and a longitude.
 pub(crate) type Coordinates = (f64, f64);
@@ -180,7 +180,8 @@ impl<'a> TestUser<'a> {
 
     fn build_subscription(&self, since: Option<Cursor>) -> StreamRequest {
         let (token, credit) = (self.token, StreamCredit::new(u32::MAX));
-        StreamRequest { id: 0, token, since, is_resumed: false, credit, backlog_limit: None }
+        let (progress, backlog_limit) = Default::default();
+        StreamRequest { id: 0, token, since, is_resumed: false, credit, progress, backlog_limit }
     }
 
     fn open_stream(&self, access_service: Service, request: StreamRequest) -> TestStream {
@@ -201,11 +202,12 @@ impl<'a> TestUser<'a> {
                 }
             })
         });
+        let progress = request.progress.clone();
         let (task, result) =
             async move { access_service.stream_events(request, &window).await }.remote_handle();
         host.spawn_task(task.boxed_local());
         self.cluster.advance_time(Duration::from_millis(100));
-        TestStream { frames, result }
+        TestStream { frames, result, progress }
     }
 }
 
@@ -217,6 +219,7 @@ pub(crate) struct TestStream {
     /// `None` until the first frame.
     frames: Rc<RefCell<Option<Vec<EventFrame>>>>,
     result: RemoteHandle<Error>,
+    pub(crate) progress: StreamProgress,
 }
 
 impl TestStream {

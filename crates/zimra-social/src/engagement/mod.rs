@@ -32,8 +32,7 @@ pub(crate) use counts::{list_changed_counts, record_link};
 pub use mention_parser::parse_mentions;
 pub use mentions::{PendingMentions, ResolveMentions};
 pub use notifications::{
-    FlushNotifications, MarkNotificationsRead, StoredNotification, count_new_notifications,
-    count_unread_records,
+    FlushNotifications, MarkNotificationsRead, StoredNotification, count_unread_records,
 };
 pub(crate) use omissions::record_omissions;
 pub use omissions::{Omissions, RecordOmissions};

@@ -56,16 +56,6 @@ impl Engagement {
     }
 }
 
-/// Counts the unread notifications of `owner`, or returns 0 if none has arrived after `position` of its inbox.
-pub fn count_new_notifications(state: &CellState, owner: AccountKey, position: u64) -> u64 {
-    // The changes of a busy account may have left its log.
-    let has_new =
-        state.messaging.inboxes.list_changes(owner, position).map_or(true, |mut changes| {
-            changes.any(|change| change.kind == ChangeKind::Notification)
-        });
-    u64::from(has_new) * count_unread_records(state, owner)
-}
-
 /// Counts the notifications of `owner` after its read position, including those that a read would omit.
 pub fn count_unread_records(state: &CellState, owner: AccountKey) -> u64 {
     let (stream, streams) = (StreamKey::Notifications(owner), &state.streams);
@@ -138,11 +128,8 @@ fn append_notification(
     let has_floor = state.clock.get_rules() >= Rules::V0_7;
     let floor = if has_floor { state.streams.gaps.get_floor(stream) } else { 0 };
     let sequence = state.streams.push_record_above(stream, &record, floor);
-    if !state.push.list_subscriptions(index).is_empty() {
-        let position = state.messaging.inboxes.get_last_position(owner);
-        effects.push(crate::Effect::Push(crate::push::Effect { index, position }));
-    }
     state.messaging.inboxes.log_account_change(owner, ChangeKind::Notification, sequence, effects);
+    crate::push::report_notification(state, owner, sequence, effects);
 }
 
 pub(super) fn mark_read(

@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::future::ready;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{Extensions, HeaderMap, HeaderName, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,7 @@ use zimra_client::api::{Event, EventBody, PeerPositions};
 use zimra_client::{Client, Error, ErrorCode, EventStream};
 
 use crate::caller::{READ_TIMEOUT, require_token};
+use crate::client_stream::StreamState;
 use crate::extract::{Query, create_syntax_problem, get_header};
 use crate::model::{
     ConversationEvent, ConversationId, Cursor, GapEvent, Message, PeerPositionEvent, ReadEvent,
@@ -92,6 +95,7 @@ impl EventQuery {
 async fn stream_events(
     State(client): State<Client>,
     headers: HeaderMap,
+    mut extensions: Extensions,
     Query(query): Query<EventQuery>,
 ) -> Result<Response> {
     let token = match &query.access_token {
@@ -136,8 +140,8 @@ async fn stream_events(
     let ready_event = start
         .filter(|_| since.is_none())
         .map(|it| format!("event: ready\nid: {it}\ndata: {{}}\n\n"));
-    let texts =
-        stream::unfold(events.fuse(), move |events| read_next_text(events, keep_alive_interval));
+    let events = ForwardedEvents { events: Some(events), connection: extensions.remove() };
+    let texts = stream::unfold(events, move |events| read_next_text(events, keep_alive_interval));
     let texts = stream::iter(ready_event).chain(texts);
     let start_header = start.map(|cursor| (SINCE_CURSOR_HEADER, cursor.to_string()));
     Ok((AppendHeaders(start_header), respond_with_stream(&headers, texts)).into_response())
@@ -160,10 +164,26 @@ fn respond_with_stream(
     (headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response()
 }
 
+/// The events of a response. If its connection fails, they count as not received.
+struct ForwardedEvents {
+    /// `None` only in `drop`.
+    events: Option<EventStream>,
+    connection: Option<Arc<StreamState>>,
+}
+
+impl Drop for ForwardedEvents {
+    fn drop(&mut self) {
+        if self.connection.as_ref().is_some_and(|it| it.has_lost_output.load(Ordering::Relaxed)) {
+            self.events.take().into_iter().for_each(EventStream::abort_stream);
+        }
+    }
+}
+
 async fn read_next_text(
-    mut events: stream::Fuse<EventStream>,
+    mut forwarded: ForwardedEvents,
     keep_alive_interval: Duration,
-) -> Option<(String, stream::Fuse<EventStream>)> {
+) -> Option<(String, ForwardedEvents)> {
+    let events = forwarded.events.as_mut()?;
     let mut text = match time::timeout(keep_alive_interval, events.next()).await {
         Ok(event) => format_event(event?),
         Err(_) => KEEP_ALIVE_COMMENT.to_owned(),
@@ -173,7 +193,7 @@ async fn read_next_text(
     {
         text += &format_event(event);
     }
-    Some((text, events))
+    Some((text, forwarded))
 }
 
 /// `retry` is the delay after which an `EventSource` reconnects.

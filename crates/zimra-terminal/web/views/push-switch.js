@@ -2,6 +2,7 @@
 
 import {callApi, generateKey, loadResource, retryCall} from "../api.js";
 import {createElement, showToast} from "../dom.js";
+import {credentials} from "../session.js";
 
 /**
  * It stays hidden unless both the browser and the cluster have pushes.
@@ -15,6 +16,7 @@ export function renderPushSwitch(signal) {
 	loadResource("/push", signal).then(({application_server_key, endpoint}) => {
 		container.hidden = !application_server_key;
 		input.checked = Boolean(endpoint);
+		if (endpoint) storeRenewal(application_server_key);
 		input.onchange = async () => {
 			const isEnabled = input.checked;
 			Object.assign(input, {checked: !isEnabled, disabled: true});
@@ -47,5 +49,16 @@ async function changeSubscription(applicationServerKey) {
 		: undefined;
 	const [method, key] = [subscription ? "PUT" : "DELETE", generateKey()];
 	await retryCall(() => callApi(method, "/push", subscription?.toJSON(), {key}));
+	await storeRenewal(subscription ? applicationServerKey : null);
 	return Boolean(subscription);
+}
+
+/**
+ * Lets the service worker, which cannot read `localStorage`, renew the subscription.
+ * @param {string | null} applicationServerKey `null` ends that.
+ */
+async function storeRenewal(applicationServerKey) {
+	const cache = await caches.open("zimra.push");
+	const renewal = applicationServerKey && {token: credentials?.token, applicationServerKey};
+	await cache.put("/push", Response.json(renewal));
 }

@@ -72,6 +72,11 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
         }
     }
 
+    /// Returns the newest release that both ends support.
+    pub fn get_release(&self) -> u32 {
+        self.stream.session.release
+    }
+
     /// Keeps writes `interval` apart. Call it before the first [`Self::send`].
     pub fn with_batch_interval(self, interval: Duration) -> Self {
         Self { batches: BatchSchedule::new(interval), ..self }

@@ -24,7 +24,7 @@ pub(super) struct TlsStream {
     /// Ciphertext that the socket has not taken yet.
     output: Vec<u8>,
     last_write_at: Option<Instant>,
-    session: Session,
+    pub(super) session: Session,
 }
 
 impl TlsStream {

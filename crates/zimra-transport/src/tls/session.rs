@@ -96,6 +96,8 @@ pub(crate) struct Session {
     state: State,
     /// Set once the handshake is complete, if it has negotiated a wire version.
     remote_certificate: Option<CertificateDer<'static>>,
+    /// That wire version, or 0.
+    pub(crate) release: u32,
 }
 
 impl Session {
@@ -114,7 +116,7 @@ impl Session {
     fn start_handshake(side: Side, output: &mut Vec<u8>) -> Result<Self, Error> {
         let mut handshake = Box::new(Handshake { side, input: Vec::new() });
         handshake.process_input(output)?;
-        Ok(Self { state: State::Handshaking(handshake), remote_certificate: None })
+        Ok(Self { state: State::Handshaking(handshake), remote_certificate: None, release: 0 })
     }
 
     pub(crate) fn is_established(&self) -> bool {
@@ -168,6 +170,8 @@ impl Session {
         {
             let state = handshake.get_state();
             let certificates = state.alpn_protocol().and(state.peer_certificates());
+            let number = state.alpn_protocol().and_then(|it| it.strip_prefix(b"zimra/"));
+            self.release = number.and_then(|it| str::from_utf8(it).ok()?.parse().ok()).unwrap_or(0);
             self.remote_certificate = certificates.and_then(<[_]>::first).cloned();
             self.state = State::Established(handshake.into_record_layer()?);
         }

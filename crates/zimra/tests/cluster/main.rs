@@ -24,6 +24,7 @@ mod media;
 mod monitoring;
 mod operator_faults;
 mod plane_loss;
+mod push;
 mod replacement;
 mod restore;
 mod retirement;

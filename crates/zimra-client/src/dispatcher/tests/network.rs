@@ -251,6 +251,7 @@ impl Network for MockNetwork {
                     self.send_events(satellite, id);
                 }
             }
+            ClientFrame::ReportCursor { .. } => {}
             ClientFrame::Unsubscribe { id } => drop(self.subscriptions.remove(&(satellite, id))),
             ClientFrame::WatchLease { .. } => {
                 if let Some(time_ms) = self.released_at_ms {

@@ -47,7 +47,7 @@ fn is_notified(user: TestUser, id: ConversationId) -> bool {
     )
 }
 
-fn create_post(user: TestUser, text: &str, reply_to: Option<PostId>) -> PostId {
+pub(super) fn create_post(user: TestUser, text: &str, reply_to: Option<PostId>) -> PostId {
     match user.execute(PostRequest::CreatePost {
         text: text.into(),
         reply_to,

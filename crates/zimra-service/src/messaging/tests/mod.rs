@@ -31,6 +31,7 @@ mod paging;
 mod positions;
 mod previews;
 mod push;
+mod push_progress;
 mod queued_sends;
 mod readable_annotations;
 mod recovery;

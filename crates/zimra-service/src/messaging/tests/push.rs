@@ -9,9 +9,9 @@ use crate::testing::user::{LIMA, PASSWORD, build_sign_in};
 
 const ORIGIN: &str = "https://push.example.org/";
 /// Long enough for a notice and the wait for streams.
-const PUSH_TIME: Duration = Duration::from_secs(3);
+pub(super) const PUSH_TIME: Duration = Duration::from_secs(3);
 
-fn create_push_cluster() -> TestCluster {
+pub(super) fn create_push_cluster() -> TestCluster {
     create_cluster_with(|config| {
         config.push.origins = vec![ORIGIN.into()];
         config.push.contact = "mailto:operator@example.org".into();
@@ -24,21 +24,21 @@ fn build_change(endpoint: Option<String>) -> AccountRequest {
 }
 
 /// Also makes the conversations of strangers active, because a request causes no push.
-fn subscribe_at(user: TestUser, path: &str) {
+pub(super) fn subscribe_at(user: TestUser, path: &str) {
     let conversations_from = Some(zimra_protocol::api::ContactPolicy::Everyone);
     user.execute(AccountRequest::UpdateSettings { share_read_position: None, conversations_from })
         .unwrap();
     user.execute(build_change(Some(format!("{ORIGIN}{path}")))).unwrap();
 }
 
-fn open_device(user: TestUser) -> TestUser {
+pub(super) fn open_device(user: TestUser) -> TestUser {
     let state = user.cluster.get_state(user.key.cell);
     let request = build_sign_in(&state.accounts.get(user.key.index).unwrap().handle, PASSWORD);
     drop(state);
     TestUser::open_session(user.cluster, &request).unwrap()
 }
 
-fn get_path(user: TestUser) -> Option<String> {
+pub(super) fn get_path(user: TestUser) -> Option<String> {
     let Ok(Response::Push(status)) = user.execute(AccountRequest::GetPushStatus) else { panic!() };
     status.endpoint.map(|it| it.replace(ORIGIN, ""))
 }
@@ -48,7 +48,7 @@ fn count_subscriptions(user: TestUser) -> usize {
 }
 
 /// Returns the path and the unread counts of each push within `duration`.
-fn collect_pushes(cluster: &TestCluster, duration: Duration) -> Vec<String> {
+pub(super) fn collect_pushes(cluster: &TestCluster, duration: Duration) -> Vec<String> {
     cluster.advance_time(duration);
     Vec::from_iter(cluster.take_pushes().into_iter().map(|(endpoint, content)| {
         let counts = Vec::from_iter(content.conversations.iter().map(|it| it.unread_count));
