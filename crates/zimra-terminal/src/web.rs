@@ -74,7 +74,7 @@ const FILES: &[(&str, &str)] = embed_files![
 static SERVED_FILES: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     let convert_file = |&(path, content): &(&'static str, &str)| {
         let content = match path.rsplit('.').next() {
-            Some("js") => remove_comment_lines(content).lines().map(remove_spaces).collect(),
+            Some("js") => minify_script(content),
             Some("css") => {
                 let lines = content.lines().map(str::trim_start).filter(|it| !it.starts_with("/*"));
                 Vec::from_iter(lines)
@@ -90,6 +90,10 @@ static SERVED_FILES: LazyLock<Vec<(&str, String)>> = LazyLock::new(|| {
     };
     FILES.iter().map(convert_file).collect()
 });
+
+fn minify_script(script: &str) -> String {
+    remove_comment_lines(script).lines().map(remove_spaces).collect()
+}
 
 /// Empties the lines that have only a comment. The other lines keep their numbers.
 fn remove_comment_lines(script: &str) -> String {
@@ -127,7 +131,7 @@ fn remove_spaces(line: &str) -> String {
 static SERVICE_WORKER: LazyLock<String> = LazyLock::new(|| {
     let paths = Vec::from_iter(FILES.iter().map(|(path, _)| convert_to_route(path)));
     let files = json!({"version": format!("{:x}", compute_hash(FILES)), "paths": paths});
-    format!("const FILES = {files};\n{}", include_str!("../web/service-worker.js"))
+    format!("const FILES = {files};\n{}", minify_script(include_str!("../web/service-worker.js")))
 });
 
 pub(crate) fn build_router() -> Router {
