@@ -10,4 +10,4 @@ client-2 and client-7. Found by a model tester of clients.
 
 **Cost.** An allocation for each message to a subscribed account, and a new call after the finalization.
 
-**Tests.** Seen to fail without the fix: `muted_messages_that_fill_the_change_log_repeat_no_notification` and `muted_messages_repeat_no_push_while_another_service_fails`.
+**Tests.** Seen to fail without the fix: `muted_messages_repeat_no_push_while_another_service_fails`. The first form of `muted_messages_that_fill_the_change_log_repeat_no_notification` passed on the old code. It now asserts that the log has lost the position, and was not run there again.
