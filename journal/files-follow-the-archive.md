@@ -20,7 +20,7 @@ An upload could write its bytes first and commit once. That saves a proposal, bu
 only a clock could order the two. With the declaration first, a file is garbage exactly when its record is a tombstone. The quota also refuses before any byte is sent. The second proposal adds
 2% to the sends' proposals at 2% of files.
 
-An id is issued only after the completion, and contains the owner, purpose, type and size. So a send checks an attachment by decrypting it, with no state and no call.
+An id is issued only after the completion, and contains the owner, purpose, type and size. So a send at first checked an attachment only by decrypting it, which [accepted deleted files](bugs/deleted-file-was-attached.md).
 
 ## The gap before the batch
 
@@ -32,7 +32,7 @@ Tying a batch to its files has a risk: a file that is lost everywhere would stop
 ## Deleting a message
 
 The message and its file can be in two cells. An outbox entry would need a new topic, and the names of the files would have to outlive the erased payload. The handler instead deletes the files first
-and then the message. A failure between the two gives `outcome_unknown`, and the repeat finds the message intact.
+and then the message. A failure between the two gives `outcome_unknown`, and the repeat finds the message intact. That was wrong: 0.7.0 [reversed the order](bugs/files-were-deleted-before-their-record.md).
 
 ## One file on disk for each
 

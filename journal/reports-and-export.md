@@ -13,7 +13,7 @@ The satellite copies the text, because a reporter's copy proves nothing.
 
 **Files** were at first only named, so their owner could destroy the evidence. A copy would need a second upload path between cells, and a copy for each report of a popular post. Instead the owner's cell
 stores a hold for each report, and every deletion passes one function, which hides a held file and postpones its tombstone. The hold follows the report's commit and precedes its acknowledgement:
-in the other order, requests beyond the limit on reports would hold files for 90 days.
+in the other order, requests beyond the limit on reports would hold files for 90 days. That left a race, which [a short reservation](bugs/hold-did-not-follow-its-report.md) now closes.
 
 **An export** is a sequence of ordinary reads with a cursor. A job that writes one file would need storage, an expiry and a resumption after each handoff. An operator's export runs the same
 function in the account's cell, so it opens no session, and works during a suspension.

@@ -201,6 +201,15 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A sparse feed lacked live posts, and had others that it never held](sparse-feed-had-wrong-posts.md)
 - [A thread did not show its post while a reply was unreachable](thread-waited-for-its-replies.md)
 
+## Files and uploads
+
+- [A group's admin destroyed a file of another conversation](admin-deleted-a-shared-file.md)
+- [A message or post with a deleted file got 201](deleted-file-was-attached.md)
+- [Files were deleted before their record](files-were-deleted-before-their-record.md)
+- [A file's hold did not follow its report](hold-did-not-follow-its-report.md)
+- [A refused upload or part was stored](refused-upload-was-stored.md)
+- [A repeated upload got 404, and its key took another purpose](repeated-upload-had-another-result.md)
+
 ## Forced recovery and restores
 
 - [A recovery left suspensions, admins and positions wrong](announcement-repaired-too-little.md)

@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use zimra_protocol::api::{
     FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
 };
+use zimra_protocol::limits::MEDIA_BLOCK_BYTES;
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, MediaId, UploadId};
 
 use crate::transfer_window::{Reservation, TransferWindow};
@@ -74,6 +75,12 @@ async fn measure_transfer<T>(
     result
 }
 
+/// Converts the error of a step that follows one which may have stored something. Only a final refusal
+/// shows that nothing of the request remains.
+fn qualify_later_error(error: Error) -> Error {
+    if error.is_final { error } else { error.into_unknown_outcome() }
+}
+
 /// Files and avatars.
 impl Session {
     /// Uploads a file, and returns once it is on two satellites.
@@ -92,19 +99,19 @@ impl Session {
         let file = FileDescriptor::new(media_type, &content);
         let upload = async {
             file.validate(purpose)?;
-            let mut attempt_count = 1;
+            let (mut attempt_count, mut may_be_stored) = (1, false);
             loop {
-                match self.try_upload(purpose, file, &content, &key).await {
-                    Err(error)
-                        if matches!(
-                            error.code,
-                            ErrorCode::OutcomeUnknown | ErrorCode::Unavailable
-                        ) && attempt_count < WRITE_ATTEMPT_COUNT =>
-                    {
-                        attempt_count += 1
-                    }
-                    result => return result,
+                let error = match self.try_upload(purpose, file, &content, &key).await {
+                    Ok(media) => return Ok(media),
+                    Err(error) => error,
+                };
+                may_be_stored |= error.code == ErrorCode::OutcomeUnknown;
+                if !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Unavailable)
+                    || attempt_count == WRITE_ATTEMPT_COUNT
+                {
+                    return Err(if may_be_stored { qualify_later_error(error) } else { error });
                 }
+                attempt_count += 1;
             }
         };
         let result = upload.await;
@@ -135,10 +142,7 @@ impl Session {
                 self.execute_with_key(request, Some(generate_key())).await
             };
             // The upload exists, and has taken its share of the quota.
-            upload = transfer.await.map_err(|error| match error.code.is_retryable() {
-                true => error.into_unknown_outcome(),
-                false => error,
-            })?;
+            upload = transfer.await.map_err(qualify_later_error)?;
         }
         upload.media.ok_or_else(|| Error::new(ErrorCode::Internal, "the upload is incomplete"))
     }
@@ -155,6 +159,7 @@ impl Session {
     }
 
     /// Stores `content` at `offset` of an upload. Both its ends must be multiples of 1,024, or the file's end.
+    /// After any error but `OutcomeUnknown` or `Internal`, no byte of the upload has changed.
     pub async fn write_part(
         &self,
         upload_id: UploadId,
@@ -167,7 +172,34 @@ impl Session {
             let detail = format!("a part at offset {offset} cannot have {} bytes", content.len());
             return Err(Error::new(ErrorCode::InvalidRequest, detail).with_field("offset"));
         };
-        self.write_ranges(upload_id, std::iter::once(offset..end), offset, &content).await
+        let create_range_error = || {
+            let detail = format!(
+                "a part must start and end at multiples of {MEDIA_BLOCK_BYTES} or at the file's \
+                 byte_count, and not exceed that, but is from {offset} to {end}"
+            );
+            Error::new(ErrorCode::InvalidRequest, detail).with_field("offset")
+        };
+        if !offset.is_multiple_of(MEDIA_BLOCK_BYTES) {
+            return Err(create_range_error());
+        }
+        // Only the satellite knows the file's size, so it accepts the last piece before any other is sent.
+        let window = &self.get_client().get_transfers().uplink;
+        let last_start = (end.saturating_sub(window.get_part_size()))
+            .next_multiple_of(MEDIA_BLOCK_BYTES)
+            .max(offset);
+        let reservation = window.reserve_part(|| end - last_start).await;
+        let bytes = FileBytes(content.slice((last_start - offset) as usize..));
+        let last_piece =
+            self.execute::<()>(MediaRequest::WritePart { upload_id, offset: last_start, bytes });
+        measure_transfer(reservation, last_piece).await.map_err(|error| {
+            match error.field.as_deref() {
+                Some("offset") => create_range_error(),
+                _ => error,
+            }
+        })?;
+        self.write_ranges(upload_id, std::iter::once(offset..last_start), offset, &content)
+            .await
+            .map_err(qualify_later_error)
     }
 
     /// Sends the `ranges` of a file. `content` has its bytes from `content_offset`.

@@ -38,6 +38,11 @@ impl EnvelopeHandler for NoticeDispatcher {
                     destinations: smallvec![cell],
                 });
             }
+            Topic::Files(topic) => envelopes.push(Envelope {
+                notice: Notice::Files(topic.build_notice(state)),
+                attachment: None,
+                destinations: smallvec![topic.destination],
+            }),
             Topic::Publishing(topic) => {
                 publishing::build_envelopes(
                     service,

@@ -35,6 +35,7 @@ pub enum Command {
     Engagement(engagement::Command),
     Moderation(crate::moderation::Command),
     Exclusive(crate::ExclusiveWrite),
+    Files(crate::file_effects::Command),
 }
 
 impl Command {
@@ -100,6 +101,7 @@ pub enum Outcome {
     Push(push::Outcome),
     Engagement(engagement::Outcome),
     Moderation(crate::moderation::Outcome),
+    Files(crate::file_effects::Outcome),
     /// An earlier copy of the request was applied.
     Repeated,
     /// Nothing was applied, because the archive may hold the result of an earlier copy.

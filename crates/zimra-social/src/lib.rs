@@ -16,6 +16,7 @@ mod command;
 pub mod defects;
 pub mod engagement;
 mod exclusive_write;
+pub mod file_effects;
 #[cfg(test)]
 mod golden_tests;
 mod keyed_write;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{FileDescriptor, MediaPurpose};
 use zimra_protocol::moderation::ReportId;
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MediaKey, MediaName, Timestamp, codec};
+use zimra_protocol::{
+    AccountKey, CellId, Error, ErrorCode, IdempotencyKey, MediaKey, MediaName, Timestamp, codec,
+};
 
 use crate::accounts::WriteFingerprint;
 use crate::checkpoint::checkpoint_fields;
@@ -54,6 +56,32 @@ impl MediaRecord {
     }
 }
 
+/// A fact about a file that outlasts its declaration. It is the key of a record of a
+/// [`StreamKey::FileMarkers`] stream, so the discriminants never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileMarker {
+    /// A send has named the file.
+    Attachment = 0,
+    /// The upload was deleted before its completion.
+    Abandonment = 1,
+}
+
+impl FileMarker {
+    /// Returns a record without a payload that has the key of this marker for the file `name` of `owner`.
+    pub fn build_record(self, owner: AccountKey, name: MediaName) -> Record {
+        // The time field proves that no archived record has the attachment of a newer file.
+        let time = if self == Self::Attachment { name.sequence } else { 0 };
+        let suffix = (self as u64) << 40 | (name.purpose as u64) << 32 | u64::from(name.sequence);
+        let key = (u128::from(time) << 80 | u128::from(suffix)).to_be_bytes();
+        Record {
+            sender: owner,
+            idempotency_key: Some(IdempotencyKey::TimeOrdered(key)),
+            created_at: CellClock::UNUSED_WALL_TIME,
+            body: Body::Payload(Default::default()),
+        }
+    }
+}
+
 /// What one cell stores of files besides their records. Times are those of its clock.
 #[derive(Default)]
 pub struct MediaState {
@@ -72,7 +100,7 @@ checkpoint_fields!(MediaState { uploads, expiries, quota_period, charged_bytes, 
 #[derive(Default)]
 pub struct Holds {
     /// The expiry of each report's hold.
-    expiries: Table<(MediaName, ReportId), Timestamp>,
+    pub(crate) expiries: Table<(MediaName, ReportId), Timestamp>,
     deleted_files: Table<MediaName, ()>,
 }
 
@@ -180,6 +208,11 @@ pub fn create_not_found_error() -> Error {
     Error::new(ErrorCode::NotFound, "the file does not exist")
 }
 
+/// Returns the error for an upload whose key belongs to one with another purpose.
+pub fn create_purpose_error() -> Error {
+    Error::from(ErrorCode::IdempotencyConflict).with_field("Idempotency-Key")
+}
+
 fn compute_quota_period(time: Timestamp) -> u64 {
     time.0 / QUOTA_PERIOD.as_micros() as u64
 }
@@ -250,6 +283,9 @@ impl CellState {
             let record = self.streams.get_tail_record(stream, sequence);
             (name, record.as_ref().and_then(MediaRecord::find_descriptor))
         })
+    /// Like [`Self::is_media_deleted`], but also if a report still keeps the deleted file.
+    pub(crate) fn is_media_unreadable(&self, name: MediaName) -> bool {
+        self.is_media_deleted(name) || self.media_holds.is_evidence_only(name)
     }
 
     /// Returns whether the file `name` is deleted or lost, as far as the cell knows without the archive.
@@ -306,6 +342,16 @@ fn create_upload(state: &mut CellState, command: CreateUpload) -> Result<AppendO
         return Err(Error::new(ErrorCode::Internal, "the record declares no file"));
     };
     state.accounts.require_account(owner)?;
+    let has_key = |purpose| {
+        let stream = StreamKey::Media(append.stream.get_owner(), purpose);
+        state.streams.find_tail_key(stream, &append.record).is_some()
+    };
+    if state.clock.get_rules() >= Rules::V0_7
+        && !state.streams.may_be_repeat(&append)
+        && MediaPurpose::ALL.into_iter().any(has_key)
+    {
+        return Err(create_purpose_error());
+    }
     state.media.advance_quota_period(now);
     let used_bytes = state.media.charged_bytes.get(&owner).copied().unwrap_or(0);
     let total_bytes = used_bytes + u64::from(file.byte_count.max(MIN_CHARGED_BYTES));
@@ -380,6 +426,13 @@ pub(crate) fn migrate_expiries(state: &mut CellState) {
 
 fn delete_file(state: &mut CellState, name: MediaName) {
     state.media.uploads.remove(&name);
+pub(crate) fn delete_file(state: &mut CellState, name: MediaName) {
+    if state.media.uploads.remove(&name).is_some() && state.clock.get_rules() >= Rules::V0_7 {
+        let owner = AccountKey { cell: state.cell, index: name.owner };
+        let marker = FileMarker::Abandonment.build_record(owner, name);
+        state.streams.push_record(StreamKey::FileMarkers(owner), &marker);
+    }
+    crate::file_effects::remove_references(state, name);
     if state.media.find_avatar(name.owner).is_some_and(|avatar| avatar.get_name() == name) {
         state.media.avatars.remove(&name.owner);
     }
@@ -394,7 +447,7 @@ fn delete_file(state: &mut CellState, name: MediaName) {
     }
 }
 
-fn release_hold(state: &mut CellState, key @ (name, _): (MediaName, ReportId)) {
+pub(crate) fn release_hold(state: &mut CellState, key @ (name, _): (MediaName, ReportId)) {
     state.media_holds.expiries.remove(&key);
     if state.media_holds.deleted_files.remove(&name).is_some() {
         delete_file(state, name);
@@ -406,9 +459,7 @@ fn set_avatar(state: &mut CellState, command: &SetAvatar) -> Result<(), Error> {
     if state.accounts.is_repeated_write(index, write)? {
         return Ok(());
     }
-    let is_missing =
-        |name| state.is_media_deleted(name) || state.media_holds.is_evidence_only(name);
-    if is_deleted || avatar.is_some_and(|avatar| is_missing(avatar.get_name())) {
+    if is_deleted || avatar.is_some_and(|avatar| state.is_media_unreadable(avatar.get_name())) {
         return Err(create_not_found_error().with_field("media_id"));
     }
     if let Some(previous) = state.media.find_avatar(index).filter(|&it| Some(it) != avatar) {

@@ -14,6 +14,7 @@ use zimra_protocol::{
 
 use crate::accounts::{BucketRate, TokenBucket, WriteFingerprint, close_account};
 use crate::checkpoint::checkpoint_fields;
+use crate::file_effects::publish_holds;
 use crate::streams::{Body, Record, StreamKey};
 use crate::{CellState, Effects, Table, define_requests};
 
@@ -142,14 +143,16 @@ fn file_report(
     let sequence = state.streams.push_record(StreamKey::Reports(state.cell), &record);
     state.reports.open.insert(sequence, time + REPORT_RETENTION);
     if !report.files.is_empty() {
-        state.reported_files.insert(sequence, report.files);
+        state.reported_files.insert(sequence, report.files.clone());
+        publish_holds(state, sequence, &report.files);
     }
     Ok(())
 }
 
 fn erase_report(state: &mut CellState, sequence: u64) {
     if state.reports.open.remove(&sequence).is_some() {
-        state.reported_files.remove(&sequence);
+        let files = state.reported_files.remove(&sequence);
+        publish_holds(state, sequence, &files.unwrap_or_default());
         state.streams.delete_record(StreamKey::Reports(state.cell), sequence);
     }
 }

@@ -20,7 +20,10 @@ use crate::checkpoint::checkpoint_fields;
 use crate::messaging::Series;
 pub use crate::outbox_series::{DeferredSeries, RestoreTopics, TopicChunk};
 use crate::table::FlatTable;
-use crate::{CellState, Effects, Rules, Table, define_requests, messaging, publishing, recovery};
+use crate::{
+    CellState, Effects, Rules, Table, define_requests, file_effects, messaging, publishing,
+    recovery,
+};
 
 /// A piece of state whose changes other cells must learn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +33,7 @@ pub enum Topic {
     Publishing(publishing::Topic),
     /// The cell's forced recoveries, for this other cell.
     Recovery(CellId),
+    Files(file_effects::FileTopic),
 }
 
 impl Topic {
@@ -54,6 +58,7 @@ impl Topic {
             Self::Messaging(topic) => topic.get_delivery_class(),
             Self::Publishing(topic) => topic.get_delivery_class(),
             Self::Recovery(_) => DeliveryClass::Bulk,
+            Self::Files(_) => DeliveryClass::Interactive,
         }
     }
 }
@@ -78,6 +83,7 @@ pub enum Notice {
     Suspension(messaging::SuspensionNotice),
     Position(messaging::PositionNotice),
     Adder(messaging::AdderNotice),
+    Files(file_effects::FileNotice),
 }
 
 impl Notice {
@@ -93,6 +99,7 @@ impl Notice {
             Self::Series(notices) => notices.iter().map(|it| it.notice.count_recipients()).sum(),
             Self::Publishing(_) | Self::Recovery(_) | Self::Names(..) | Self::Suspension(_) => 0,
             Self::Position(_) | Self::Adder(_) => 1,
+            Self::Files(_) => 0,
         }
     }
 }
@@ -464,6 +471,7 @@ pub(crate) fn apply_command(
                     Notice::Records(it) => messaging::apply_notice(state, &it, &[], effects),
                     Notice::Position(it) => messaging::apply_position_notice(state, it, effects),
                     Notice::Adder(it) => messaging::apply_adder_notice(state, it, effects),
+                    Notice::Files(it) => file_effects::apply_notice(state, it),
                     Notice::Publishing(notice) => publishing_notices.push(notice),
                     Notice::Recovery(notice) => recovery_notices.push(notice),
                     Notice::DeletionV2(it) => messaging::apply_deletion_v2(state, *it, effects),

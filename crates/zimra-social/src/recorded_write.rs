@@ -6,8 +6,8 @@ use zimra_protocol::{Error, ErrorCode};
 
 use crate::streams::{Append, AppendOutcome, ResultKind, ResultLookup, ResultQuery, WriteResult};
 use crate::{
-    CellState, Command, Effects, Outcome, Rules, TypedRequest, accounts, media, messaging,
-    publishing,
+    CellState, Command, Effects, Outcome, Rules, TypedRequest, accounts, file_effects, media,
+    messaging, publishing,
 };
 
 /// The command of a request that has an idempotency key, with the name of its result.
@@ -59,6 +59,8 @@ pub trait AppendCommand: TypedRequest<Command, Outcome, Output = AppendOutcome> 
 
 /// A link is never refused, so no refusal is looked up for it.
 impl AppendCommand for publishing::AppendReplyLink {}
+/// Nor is a marker.
+impl AppendCommand for file_effects::AttachFile {}
 
 /// Implements [`AppendCommand`] only together with the lookup of the command's earlier refusals.
 macro_rules! define_append_commands {
@@ -81,6 +83,7 @@ define_append_commands! {
     Accounts(accounts::RefuseAppend.0),
     Publishing(publishing::CreatePost.append),
     Media(media::CreateUpload.append),
+    Files(file_effects::RefuseAttachments.0),
 }
 
 fn apply_once(

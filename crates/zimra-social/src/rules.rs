@@ -96,4 +96,5 @@ fn migrate_to_v0_7(state: &mut CellState, effects: &mut Effects) {
     crate::messaging::migrate_inboxes(state, effects);
     crate::messaging::migrate_unconfirmed_members(state);
     crate::media::migrate_expiries(state);
+    crate::file_effects::migrate_files(state);
 }

@@ -87,6 +87,8 @@ pub struct CellState {
     pub open_expiry_ranges: crate::media_expiries::OpenRanges,
     /// By account index, the notifications that pages have omitted.
     pub omitted_notifications: Table<u32, engagement::Omissions>,
+    /// What messages and reports do to files.
+    pub file_effects: crate::file_effects::FileEffects,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -184,6 +186,7 @@ checkpoint_fields!(CellState {
     messaging.sent_positions,
     push.revisions,
     push.last_revision,
+    file_effects,
 });
 
 impl CellState {
@@ -213,6 +216,7 @@ impl CellState {
             recovery_codes: Table::default(),
             reports: Default::default(),
             media_holds: Default::default(),
+            file_effects: Default::default(),
             reported_files: Table::default(),
             shown_counts: Default::default(),
             uncached_counts: Default::default(),
@@ -320,6 +324,9 @@ impl CellState {
             Command::Moderation(command) => {
                 crate::moderation::apply_command(self, command, effects).map(Outcome::Moderation)
             }
+            Command::Files(command) => {
+                crate::file_effects::apply_command(self, command, effects).map(Outcome::Files)
+            }
             Command::NoOperation => Ok(Outcome::Repeated),
             Command::Keyed(write) => write.apply_command(self, effects),
             Command::Recorded(write) => write.apply_command(self, effects),
@@ -328,6 +335,7 @@ impl CellState {
                 clock::advance_clock(self, command);
                 self.edit_windows.advance_time(self.clock.get_time());
                 crate::moderation::expire_reports(self);
+                crate::file_effects::expire_entries(self);
                 Ok(Outcome::ClockAdvanced)
             }
             Command::SetRules(command) => {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Request, RequestTiming, Response};
+use zimra_protocol::api::{ClientFrame, MediaRequest, Operation, Request, RequestTiming, Response};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, WorkClass, codec};
 
 use super::credit::{Credit, Waiter};
@@ -61,6 +61,8 @@ pub(super) struct PendingRequest<R> {
     frame: ClientFrame,
     reply: R,
     is_write: bool,
+    /// A part of an upload is scheduled as a read, but its result keeps the contract of a write.
+    stores_part: bool,
     hashes_password: bool,
     transfers_part: bool,
     pub(super) class: WorkClass,
@@ -98,6 +100,7 @@ impl<R: ReplySender> PendingRequest<R> {
         let operation = &request.operation;
         Self {
             is_write: operation.is_write(),
+            stores_part: matches!(operation, Operation::Media(MediaRequest::WritePart { .. })),
             hashes_password: operation.hashes_password(),
             transfers_part: operation.transfers_part(),
             class: operation.get_work_class(),
@@ -443,7 +446,11 @@ impl<R: ReplySender> PendingRequest<R> {
             }
             _ => self.remove_attempt(satellite),
         }
-        if !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::NotHolder) {
+        // A satellite reports an unconfirmed part as it does a read that has failed.
+        let is_unconfirmed_part = self.stores_part && error.code == ErrorCode::Unavailable;
+        if !is_unconfirmed_part
+            && !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::NotHolder)
+        {
             self.refusal_count += 1;
             self.last_refusal = Some(Box::new(error));
         }
@@ -501,7 +508,7 @@ impl<R: ReplySender> PendingRequest<R> {
 
     pub(super) fn send_timeout_error(self) {
         let timeout_ms = (self.deadline - self.started_at).as_millis();
-        let error = if self.is_write && self.transmission_count > self.refusal_count {
+        let error = if self.may_store_data() && self.transmission_count > self.refusal_count {
             let detail = format!(
                 "the write was not confirmed within {timeout_ms} ms and may have been saved; \
                  retry it with the same idempotency key"
@@ -522,7 +529,11 @@ impl<R: ReplySender> PendingRequest<R> {
 
     /// Returns whether an attempt other than the one just answered may have saved the write.
     fn may_be_saved_by_other_attempt(&self) -> bool {
-        self.is_write && self.transmission_count > self.refusal_count + 1
+        self.may_store_data() && self.transmission_count > self.refusal_count + 1
+    }
+
+    fn may_store_data(&self) -> bool {
+        self.is_write || self.stores_part
     }
 
     fn select_satellite<N>(&self, context: &mut Context<N>) -> Option<SatelliteId> {

@@ -4,10 +4,12 @@
 //! owner gets all reads of it, and checks them.
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::ErrorCode;
+use zimra_protocol::{ErrorCode, Timestamp};
 
 use super::Timing;
-use crate::{Call, Fingerprint, Operation, Partition, Reply, StreamKey, ViolationKind, Violations};
+use crate::{
+    Call, Content, Fingerprint, Operation, Partition, Reply, StreamKey, ViolationKind, Violations,
+};
 
 /// The operations that concern files.
 #[derive(Default)]
@@ -18,6 +20,8 @@ pub(crate) struct Files {
     /// Those of files, messages and posts that were not refused.
     deletions: Vec<Operation>,
     reads: Vec<Operation>,
+    /// The latest start of a read that showed each message or post as live.
+    live_times: FxHashMap<(StreamKey, u64), Timestamp>,
 }
 
 impl Files {
@@ -36,8 +40,33 @@ impl Files {
                 self.deletions.push(operation.clone());
             }
             (Call::ReadFile { .. }, _) => self.reads.push(operation.clone()),
+            (Call::ListMessages { conversation, .. }, Reply::Messages { entries, .. }) => {
+                let stream = StreamKey::Conversation(conversation);
+                for entry in entries.iter().filter(|it| matches!(it.content, Content::Text(_))) {
+                    self.record_live_read((stream, entry.sequence), operation.start);
+                }
+            }
+            (Call::GetPost(_) | Call::ListPosts { .. }, Reply::Posts { posts, .. }) => {
+                for (post, _) in posts {
+                    let record = (StreamKey::Posts(post.author), post.sequence.into());
+                    self.record_live_read(record, operation.start);
+                }
+            }
             _ => {}
         }
+    }
+
+    fn record_live_read(&mut self, record: (StreamKey, u64), start: Timestamp) {
+        let time = self.live_times.entry(record).or_insert(start);
+        *time = start.max(*time);
+    }
+
+    /// Returns a time before which `deletion` has had no effect. A record goes before its files.
+    fn find_earliest_effect(&self, deletion: &Operation) -> Timestamp {
+        let Call::Delete { stream, sequence } = deletion.call else { return deletion.start };
+        self.live_times
+            .get(&(stream, sequence))
+            .map_or(deletion.start, |&it| it.max(deletion.start))
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -45,6 +74,7 @@ impl Files {
         self.attachments.extend(other.attachments);
         self.deletions.extend(other.deletions);
         self.reads.extend(other.reads);
+        other.live_times.into_iter().for_each(|(record, time)| self.record_live_read(record, time));
     }
 
     pub(crate) fn check_reads(
@@ -60,6 +90,7 @@ impl Files {
                 Call::DeleteFile(ref file) => Some(file),
                 _ => None,
             };
+            let deletion = (deletion, self.find_earliest_effect(deletion));
             file.into_iter().for_each(|file| deletions.entry(file).or_default().push(deletion));
         }
         for read in &self.reads {
@@ -75,14 +106,16 @@ impl Files {
 fn check_read(
     read: &Operation,
     declaration: Option<&Operation>,
-    deletions: &[&Operation],
+    deletions: &[(&Operation, Timestamp)],
     timing: Timing,
     violations: &mut Violations,
 ) {
-    let mut deletions = deletions.iter().copied();
+    let deletions = deletions.iter().copied();
     match read.reply {
         Reply::Failed(ErrorCode::NotFound)
-            if deletions.clone().all(|deletion| timing.is_before(read.end, deletion.start)) =>
+            if deletions
+                .clone()
+                .all(|(_, earliest_effect)| timing.is_before(read.end, earliest_effect)) =>
         {
             let description = format_args!("a file is gone, although nobody has deleted it");
             violations.push(ViolationKind::LostWrite, &[read], description);
@@ -97,7 +130,7 @@ fn check_read(
             }
             let is_earlier =
                 |it: &&Operation| it.reply == Reply::Done && timing.is_before(it.end, read.start);
-            if let Some(deletion) = deletions.find(is_earlier) {
+            if let Some(deletion) = deletions.map(|it| it.0).find(is_earlier) {
                 let description = format_args!("a file was read after its deletion");
                 violations.push(ViolationKind::BackwardRead, &[deletion, read], description);
             }

@@ -1,7 +1,8 @@
 //! Reads of files.
 
-use zimra_history::{Call, Reply, ViolationKind};
+use zimra_history::{Call, Reply, StreamKey, ViolationKind};
 use zimra_protocol::ErrorCode;
+use zimra_protocol::api::MessageRange;
 
 use crate::builder::{
     ALICE, BOB, History, MESSAGES, create_digest, create_entry, create_fingerprint,
@@ -39,6 +40,17 @@ fn file_must_have_its_declared_content() {
     read_file(send_file(), create_content(2)).assert_violations(&[]);
     read_file(send_file(), create_content(3)).assert_violations(&[ViolationKind::WrongText]);
     read_file(send_file(), NOT_FOUND).assert_violations(&[ViolationKind::LostWrite]);
+}
+
+#[test]
+fn unanswered_deletion_of_a_message_removes_no_file_while_that_message_is_live() {
+    let StreamKey::Conversation(conversation) = MESSAGES else { panic!("expected a conversation") };
+    let mut history = send_file();
+    history.push(ALICE, Call::Delete { stream: MESSAGES, sequence: 1 }, Reply::Unanswered);
+    let mut history = read_file(history, NOT_FOUND);
+    let page = Reply::Messages { entries: vec![create_entry(1, 1)], has_more: false };
+    history.push(ALICE, Call::ListMessages { conversation, range: MessageRange::Newest }, page);
+    history.assert_violations(&[ViolationKind::LostWrite]);
 }
 
 #[test]

@@ -1,9 +1,8 @@
-//! The files of messages and posts. Only a complete file has a media id, so attaching one reads no state.
+//! Validates the attachments of messages and posts. Only a complete file has a media id.
 
 use zimra_protocol::api::{Attachment, MediaPurpose};
 use zimra_protocol::limits::{MAX_ATTACHMENTS, MAX_DESCRIPTION_BYTES};
 use zimra_protocol::{Error, MediaId, MediaKey};
-use zimra_social::media::DeleteMedia;
 
 use crate::Service;
 use crate::validation::{check_size, check_text, create_field_error};
@@ -58,15 +57,4 @@ impl Service {
     pub(crate) fn encrypt_attachment(&self, attachment: &Attachment<MediaKey>) -> Attachment {
         attachment.with_file(self.shared.cipher.encrypt_media(attachment.file))
     }
-}
-
-/// Deletes the files of a record. That precedes the record's own deletion, which erases their names,
-/// so the caller's later errors must pass through [`Error::into_unknown_outcome`].
-pub(crate) async fn delete_attachments(
-    service: &Service,
-    attachments: &[Attachment<MediaKey>],
-) -> Result<(), Error> {
-    let Some(first) = attachments.first() else { return Ok(()) };
-    let names = attachments.iter().map(|attachment| attachment.file.get_name()).collect();
-    service.call_cell(first.file.owner.cell, DeleteMedia(names)).await
 }

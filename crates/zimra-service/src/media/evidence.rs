@@ -1,12 +1,16 @@
 //! Keeps the files that open reports name, and reads them for operators.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::FileBytes;
 use zimra_protocol::limits::{MAX_MEDIA_PART_BYTES, REPORT_RETENTION};
 use zimra_protocol::moderation::ReportId;
 use zimra_protocol::{CellId, Error, MediaKey, MediaName};
+use zimra_social::file_effects::{FIRST_RESERVATION, FileNotice, list_pending_notices};
 use zimra_social::media::SetHold;
 
+use super::deletions::build_call;
 use crate::Service;
 use crate::archive::FileLocation;
 
@@ -22,7 +26,76 @@ pub struct HoldFiles {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocateEvidence(MediaName);
 
-/// Starts or ends the holds of `reports` on `files`, which have one owner.
+/// Asks the cell of their owner to keep files while a report on them is being committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveFiles(Vec<MediaName>, ReportId);
+
+/// The hold of one attempt to make a report. It lasts until the report's own has started.
+pub(crate) struct Reservation {
+    id: ReportId,
+    /// They have one owner.
+    files: Vec<MediaKey>,
+}
+
+impl Reservation {
+    /// Returns one without files, for a reporter of `cell`.
+    pub(crate) fn new(service: &Service, cell: CellId) -> Self {
+        let sequence = u64::from_le_bytes(service.generate_random_bytes()) | FIRST_RESERVATION;
+        Self { id: ReportId { cell, sequence }, files: Vec::new() }
+    }
+
+    /// Extends the hold to `files`, and returns whether it lacked any of them.
+    pub(crate) async fn add_files(
+        &mut self,
+        service: &Service,
+        files: &[MediaKey],
+    ) -> Result<bool, Error> {
+        let Some(first) = files.iter().find(|it| !self.files.contains(it)) else {
+            return Ok(false);
+        };
+        self.files.extend(files);
+        let names = files.iter().map(|it| it.get_name()).collect();
+        service.call_cell(first.owner.cell, ReserveFiles(names, self.id)).await?;
+        Ok(true)
+    }
+
+    /// Ends the hold, after that of every committed report has started.
+    pub(crate) async fn release_files(self, service: &Service) -> Result<(), Error> {
+        let ends = self.files.iter().map(|it| FileNotice::ReservationEnd(it.get_name(), self.id));
+        deliver_holds(service, self.id.cell, &self.files, ends).await
+    }
+}
+
+/// A reservation whose attempt has failed expires, early enough for the erasure of a deleted file.
+pub(super) async fn reserve_files(
+    service: &Service,
+    cell: CellId,
+    call: &ReserveFiles,
+) -> Result<(), Error> {
+    let ReserveFiles(names, id) = call.clone();
+    let now = service.get_cell_time(&*service.host.read_cell(cell)?);
+    let retention = Duration::from_secs(service.cluster.deleted_text_retention_s.into());
+    let command = SetHold { names, reports: vec![id], expiry: Some(now + retention / 4) };
+    service.propose_command(cell, command).await
+}
+
+/// Commits what the outbox of `cell` has for `files`, and then `further_notices`, in their owner's cell.
+pub(crate) async fn deliver_holds(
+    service: &Service,
+    cell: CellId,
+    files: &[MediaKey],
+    further_notices: impl IntoIterator<Item = FileNotice>,
+) -> Result<(), Error> {
+    let Some(destination) = files.first().map(|it| it.owner.cell) else { return Ok(()) };
+    let call = {
+        let state = service.host.read_cell(cell)?;
+        let list_notices = |it: &MediaKey| list_pending_notices(&state, destination, it.get_name());
+        build_call(files.iter().flat_map(list_notices).chain(further_notices))
+    };
+    if call.0.is_empty() { Ok(()) } else { service.call_monitored_cell(destination, call).await }
+}
+
+/// Starts or ends the holds of `reports` on `files`, which have one owner, under rules without notices.
 pub(crate) async fn set_files_held(
     service: &Service,
     reports: Vec<ReportId>,

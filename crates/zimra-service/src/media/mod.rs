@@ -4,24 +4,34 @@
 //! pass through that cell's holder, to and from the [archive's](crate::archive) satellites.
 
 mod attachments;
+#[cfg(test)]
+mod deletion_tests;
+mod deletions;
 mod evidence;
 mod expiry;
 mod files;
 #[cfg(test)]
+mod hold_tests;
+mod references;
+#[cfg(test)]
+mod repeat_tests;
+#[cfg(test)]
 pub(crate) mod tests;
 mod uploads;
 
-use zimra_protocol::Error;
 use zimra_protocol::api::{MediaRequest, Request, Response};
+use zimra_protocol::{CellId, Error};
+use zimra_social::Rules;
 use zimra_social::media::DeleteMedia;
 
-pub(crate) use attachments::{
-    check_text_with_attachments, decrypt_attachments, delete_attachments,
-};
-use evidence::{HoldFiles, LocateEvidence};
-pub(crate) use evidence::{read_evidence, set_files_held};
+pub(crate) use attachments::{check_text_with_attachments, decrypt_attachments};
+pub(crate) use deletions::RecordDeletion;
+use evidence::{HoldFiles, LocateEvidence, ReserveFiles};
+pub(crate) use evidence::{Reservation, deliver_holds, read_evidence, set_files_held};
 pub(crate) use expiry::{ExpiringCells, start_expiry};
 use files::{AvatarChange, LocateFile, MediaDeletion, locate_file, read_media};
+use references::RefuseRecord;
+pub(crate) use references::append_with_files;
 use uploads::{UploadCompletion, UploadCreation, get_upload, write_part};
 
 use crate::Service;
@@ -36,7 +46,14 @@ define_cell_calls! {
         DeleteMedia -> () = service.propose_command(cell, call.clone()).await,
         HoldFiles -> () = evidence::hold_files(service, cell, call).await,
         LocateEvidence -> FileLocation = evidence::locate_evidence(service, cell, call),
+        RefuseRecord -> () = references::refuse_record(service, call).await,
+        ReserveFiles -> () = evidence::reserve_files(service, cell, call).await,
     }
+}
+
+/// Returns whether the rules of `cell` have [`zimra_social::file_effects`].
+pub(crate) fn has_file_effects(service: &Service, cell: CellId) -> Result<bool, Error> {
+    Ok(service.host.read_cell(cell)?.clock.get_rules() >= Rules::V0_7)
 }
 
 pub(crate) async fn handle_request(

@@ -19,7 +19,7 @@ use crate::testing::TestCluster;
 use crate::testing::user::{DHAKA, LAGOS, PASSWORD, TestUser};
 
 /// Longer than an inspection, and than a tick of the expiry.
-const ERASURE_TIME: Duration = Duration::from_secs(40);
+pub(super) const ERASURE_TIME: Duration = Duration::from_secs(40);
 
 /// Returns bytes that differ for each `seed` and block.
 pub(crate) fn generate_content(seed: u8, size_bytes: usize) -> Bytes {
@@ -48,7 +48,7 @@ pub(crate) fn list_file_holders(cluster: &TestCluster) -> Vec<SatelliteId> {
 }
 
 impl TestUser<'_> {
-    fn send_upload(&self, request: &Request) -> Result<Upload, ErrorCode> {
+    pub(super) fn send_upload(&self, request: &Request) -> Result<Upload, ErrorCode> {
         match self.cluster.execute_request(request).map_err(|error| error.code)? {
             Response::Upload(upload) => Ok(upload),
             response => panic!("expected an upload, got {response:?}"),
@@ -97,7 +97,7 @@ impl TestUser<'_> {
         self.read_range(media_id, 0, MAX_MEDIA_PART_BYTES)
     }
 
-    fn open_conversation(&self, peer: &Self) -> ConversationId {
+    pub(super) fn open_conversation(&self, peer: &Self) -> ConversationId {
         let member_ids = vec![peer.id];
         match self.execute(ConversationRequest::CreateConversation { member_ids, title: None }) {
             Ok(Response::Conversation(conversation)) => conversation.conversation_id,
@@ -105,7 +105,7 @@ impl TestUser<'_> {
         }
     }
 
-    fn send_files(
+    pub(super) fn send_files(
         &self,
         conversation_id: ConversationId,
         ids: &[MediaId],
@@ -127,7 +127,7 @@ impl TestUser<'_> {
     }
 }
 
-fn sign_up_pair(cluster: &TestCluster) -> [TestUser<'_>; 2] {
+pub(super) fn sign_up_pair(cluster: &TestCluster) -> [TestUser<'_>; 2] {
     [("alice", LAGOS), ("bob", DHAKA)]
         .map(|(handle, home)| TestUser::sign_up(cluster, handle, home))
 }
@@ -258,7 +258,7 @@ fn deleting_a_message_or_post_erases_its_files_whether_archived_or_not() {
 }
 
 #[test]
-fn upload_whose_repeat_has_completed_and_been_deleted_meanwhile_is_refused_for_good() {
+fn upload_whose_repeat_has_completed_and_been_deleted_meanwhile_has_the_result_of_that_repeat() {
     let cluster = TestCluster::new();
     let alice = TestUser::sign_up(&cluster, "alice", LAGOS);
     let request =
@@ -270,11 +270,12 @@ fn upload_whose_repeat_has_completed_and_been_deleted_meanwhile_is_refused_for_g
             cluster.advance_time(Duration::from_millis(1));
         }
     });
-    let media_id = alice.send_upload(&request).unwrap().media.unwrap().media_id;
+    let upload = alice.send_upload(&request).unwrap();
+    let media_id = upload.media.unwrap().media_id;
     alice.execute(MediaRequest::DeleteMedia { media_id }).unwrap();
     deliver_content();
-    let error = cluster.block_on(first_attempt).unwrap_err();
-    assert_eq!((error.code, error.is_final), (ErrorCode::NotFound, true));
+    assert_eq!(cluster.block_on(first_attempt), Ok(Response::Upload(upload)));
+    assert_eq!(alice.read_file(media_id), Err(ErrorCode::NotFound));
     cluster.advance_time(ERASURE_TIME);
     assert_eq!(list_file_holders(&cluster), []);
 }

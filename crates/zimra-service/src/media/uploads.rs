@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use zimra_protocol::api::{FileBytes, FileDescriptor, MediaPurpose, Response, Upload};
 use zimra_protocol::limits::{MAX_MEDIA_PART_BYTES, MEDIA_BLOCK_BYTES};
 use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, Timestamp, UploadId};
 use zimra_social::Command;
-use zimra_social::media::{CreateUpload, MediaRecord, create_not_found_error};
-use zimra_social::streams::StreamKey;
+use zimra_social::media::{
+    CreateUpload, FileMarker, MediaRecord, create_not_found_error, create_purpose_error,
+};
+use zimra_social::streams::{Record, StreamKey};
 
 use super::files::is_deleted;
+use super::has_file_effects;
 use crate::Service;
 use crate::archive::OpenUpload;
+use crate::records::KeyLookup;
 use crate::validation::create_field_error;
 use crate::writes::{Caller, NewRecord, WriteId, WriteOperation};
 
@@ -25,14 +30,64 @@ fn decrypt_upload(service: &Service, owner: AccountKey, id: UploadId) -> Result<
     key.ok_or_else(|| Error::new(ErrorCode::NotFound, "the upload does not exist"))
 }
 
-/// Returns the upload of `key` if it is incomplete, `None` if it is complete, and otherwise `NotFound`.
+/// Returns the time after which a message's file has expired, unless the setting was longer at its upload.
+pub(super) fn compute_max_lifetime(service: &Service) -> Duration {
+    let retention = Duration::from_secs(service.cluster.media.message_retention_s.into());
+    retention + retention / EXPIRY_PERIOD_COUNT
+}
+
+/// Returns the upload of `key` if it is incomplete, `None` if it was completed, and otherwise `NotFound`.
+/// A later deletion changes no result of the upload's writes.
 async fn find_open_upload(service: &Service, key: MediaKey) -> Result<Option<OpenUpload>, Error> {
     let upload =
         OpenUpload::find_upload(service, &*service.host.read_cell(key.owner.cell)?, key.get_name());
-    if upload.is_none() && is_deleted(service, key).await? {
+    if upload.is_none() && is_abandoned(service, key).await? {
         return Err(create_not_found_error().into_final());
     }
     Ok(upload)
+}
+
+/// Returns whether the upload of `key`, which is not open, was deleted before its completion or is lost.
+async fn is_abandoned(service: &Service, key: MediaKey) -> Result<bool, Error> {
+    let (cell, stream) = (key.owner.cell, StreamKey::Media(key.owner, key.purpose));
+    if !is_deleted(service, key).await? {
+        return Ok(false);
+    }
+    if !has_file_effects(service, cell)?
+        || !service.host.read_cell(cell)?.streams.has_record(stream, key.sequence.into())
+    {
+        return Ok(true);
+    }
+    let marker = FileMarker::Abandonment.build_record(key.owner, key.get_name());
+    Ok(service.find_key(StreamKey::FileMarkers(key.owner), &marker).await?.0.is_some())
+}
+
+/// Returns the `result` of a step of an open upload. A concurrent copy may have completed that, and a
+/// deletion may have followed.
+async fn resolve_deletion(
+    service: &Service,
+    key: MediaKey,
+    result: Result<(), Error>,
+) -> Result<(), Error> {
+    match result {
+        Err(error) if error.code == ErrorCode::NotFound => {
+            find_open_upload(service, key).await?.map_or(Ok(()), |_| Err(error))
+        }
+        result => result,
+    }
+}
+
+/// Refuses the key of `record` if only an upload for another purpose has it. The cell checks its tail again.
+async fn check_purpose(service: &Service, stream: StreamKey, record: &Record) -> Result<(), Error> {
+    let has_key = async |stream| {
+        Ok::<_, Error>(matches!(service.look_up_key(stream, record).await?, KeyLookup::Found(..)))
+    };
+    let streams = MediaPurpose::ALL.map(|purpose| StreamKey::Media(record.sender, purpose));
+    let lookups = streams.into_iter().filter(|&it| it != stream).map(has_key);
+    if try_join_all(lookups).await?.contains(&true) && !has_key(stream).await? {
+        return Err(create_purpose_error());
+    }
+    Ok(())
 }
 
 /// The upload is complete without `missing_ranges`.
@@ -99,10 +154,8 @@ impl<'a> WriteOperation<'a> for UploadCreation<'a> {
         let build_command =
             |append| CreateUpload { append, now, quota_bytes, upload_expiry, file_expiry };
         let record = record.into_record(service.host.get_time().wall);
+        check_purpose(service, stream, &record).await?;
         let stored = service.append_record(stream, record, None, build_command).await?;
-        if stored.record.get_payload().is_none() {
-            return Err(create_not_found_error().into_final());
-        }
         let key =
             MediaKey { owner, purpose, sequence: stored.sequence as u32, media_type, byte_count };
         let Some(content) = content else {
@@ -113,17 +166,16 @@ impl<'a> WriteOperation<'a> for UploadCreation<'a> {
             return Ok(build_response(service, key, Some(vec![whole_file])));
         };
         let completion = async {
-            if let Some(upload) = find_open_upload(service, key).await? {
-                let command = upload.store_file(service, Some(content.clone())).await?;
-                service.propose_command(owner.cell, command).await?;
-            }
-            Ok(build_response(service, key, None))
+            let Some(upload) = find_open_upload(service, key).await? else { return Ok(()) };
+            let command = upload.store_file(service, Some(content.clone())).await?;
+            service.propose_command(owner.cell, command).await
         };
-        completion.await.map_err(|error: Error| match error.code {
-            // The file was deleted while this attempt ran, and every repeat gets this refusal too.
-            ErrorCode::NotFound => error.into_final(),
-            _ => error.into_unknown_outcome(),
-        })
+        match resolve_deletion(service, key, completion.await).await {
+            Ok(()) => Ok(build_response(service, key, None)),
+            // The upload was deleted before its completion, and every repeat gets this refusal too.
+            Err(error) if error.code == ErrorCode::NotFound => Err(error.into_final()),
+            Err(error) => Err(error.into_unknown_outcome()),
+        }
     }
 }
 
@@ -156,7 +208,14 @@ pub(super) async fn get_upload(
     owner: AccountKey,
     upload_id: UploadId,
 ) -> Result<Response, Error> {
-    describe_upload(service, decrypt_upload(service, owner, upload_id)?).await
+    let key = decrypt_upload(service, owner, upload_id)?;
+    let response = describe_upload(service, key).await?;
+    if matches!(&response, Response::Upload(it) if it.media.is_some())
+        && is_deleted(service, key).await?
+    {
+        return Err(create_not_found_error().into_final());
+    }
+    Ok(response)
 }
 
 async fn describe_upload(service: &Service, key: MediaKey) -> Result<Response, Error> {
@@ -180,11 +239,14 @@ impl<'a> WriteOperation<'a> for UploadCompletion {
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
         let (service, Self(key)) = (caller.service, self);
-        let command = match find_open_upload(service, key).await? {
-            Some(upload) => upload.store_file(service, None).await?.into(),
-            None => Command::NoOperation,
+        let completion = async {
+            let command = match find_open_upload(service, key).await? {
+                Some(upload) => upload.store_file(service, None).await?.into(),
+                None => Command::NoOperation,
+            };
+            service.propose_write(&id, command).await.map(drop)
         };
-        service.propose_write(&id, command).await?;
+        resolve_deletion(service, key, completion.await).await?;
         Ok(build_response(service, key, None))
     }
 }

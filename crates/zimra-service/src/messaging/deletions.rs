@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Response;
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::Command;
+use zimra_social::file_effects::compute_reference;
 use zimra_social::messaging::{
     Content, EraseMessage, EraseWithEdits, RequireAdmin, RequireMessage, decode_content,
     require_admin, require_message,
@@ -16,7 +17,7 @@ use super::message_parts::list_attachments;
 use super::revealed_tombstones::record_tombstones;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
-use crate::media::delete_attachments;
+use crate::media::{RecordDeletion, has_file_effects};
 use crate::outbox::admit_deletion;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
@@ -107,12 +108,14 @@ pub(super) async fn erase_message(
         }
     }
     let (content, parts) = decode_content(&record)?;
+    let deletion = RecordDeletion { service, stream, sequence, caller: Some(caller) };
     match content {
         Content::Deleted => {
             check_earlier_refusal(service, id).await?;
             service
                 .propose_write(&id.with_kind(ResultKind::Successes), Command::NoOperation)
                 .await?;
+            deletion.repeat_deletion().await?;
         }
         Content::Text(_) => {
             admit_deletion(service, conversation, sequence)?;
@@ -120,16 +123,14 @@ pub(super) async fn erase_message(
             let command =
                 EraseWithEdits { erase: EraseMessage { conversation, sequence, now }, edits };
             service.check_target_capacity(id)?;
-            let erasure = service.propose_with_query(cell, completed_query?.or(query), command);
-            let attachments = list_attachments(parts);
-            if attachments.is_empty() {
-                erasure.await?;
-            } else {
+            let (attachments, query) = (list_attachments(parts), completed_query?.or(query));
+            if !attachments.is_empty() && !has_file_effects(service, cell)? {
                 // The copy of a refused deletion must leave the files too.
                 check_earlier_refusal(service, id).await?;
-                delete_attachments(service, &attachments).await?;
-                erasure.await.map_err(Error::into_unknown_outcome)?;
             }
+            let reference = (record.sender != caller).then(|| compute_reference(stream, &record));
+            let propose = async |command| service.propose_with_query(cell, query, command).await;
+            deletion.commit_deletion(command.into(), (&attachments, reference), propose).await?;
         }
         _ => return refuse_deletion("only a message can be deleted"),
     }

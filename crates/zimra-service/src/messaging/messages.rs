@@ -1,5 +1,6 @@
 //! Sending and listing messages.
 
+use futures::future::Either;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Message, MessageContent, MessageRange, Receipt, Response, SendOptions};
 use zimra_protocol::{AccountKey, ConversationId, ConversationKey, Error, ErrorCode, Timestamp};
@@ -11,7 +12,7 @@ use zimra_social::streams::{Body, Record};
 
 use super::Membership;
 use super::edit_filter::{is_restricted, withhold_edit};
-use super::message_parts::{build_details, encode_send};
+use super::message_parts::{build_details, encode_send, list_attachments};
 use super::page_context::Context;
 use super::pages::{PageQuery, read_page};
 use super::read_positions::{detach_position, is_detached, is_known_detached, raise_position};
@@ -20,6 +21,7 @@ use super::revealed_tombstones::record_tombstones;
 use super::sender_erasure::close_if_deleted;
 use super::views::{can_merge_own_messages, find_pending, merge_detached_send, merge_send};
 use crate::Service;
+use crate::media::append_with_files;
 use crate::records::StoredRecord;
 use crate::validation::check_limit;
 use crate::writes::{Caller, NewRecord, WriteOperation};
@@ -54,6 +56,7 @@ pub struct StoredMessage {
 pub(super) struct MessageSend<'a> {
     membership: Membership<'a>,
     read_sequence: Option<u64>,
+    has_files: bool,
 }
 
 impl<'a> WriteOperation<'a> for MessageSend<'a> {
@@ -67,7 +70,8 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         let membership = Membership::from_caller(caller, id)?;
         let record = NewRecord::new(caller, encode_send(caller, text, options)?)?;
         let read_sequence = options.and_then(|it| it.read_sequence);
-        Ok((Self { membership, read_sequence }, (membership.conversation, record)))
+        let has_files = options.is_some_and(|it| !it.attachments.is_empty());
+        Ok((Self { membership, read_sequence, has_files }, (membership.conversation, record)))
     }
 
     fn is_proposed_directly(&self) -> bool {
@@ -79,12 +83,24 @@ impl<'a> WriteOperation<'a> for MessageSend<'a> {
         _: Caller<'a>,
         (conversation, record): Self::Identity,
     ) -> impl Future<Output = Result<Response, Error>> {
-        send_message(self, StoreMessage(conversation, record))
+        let message = StoreMessage(conversation, record);
+        if self.has_files {
+            Either::Left(Box::pin(send_with_files(self, message)))
+        } else {
+            Either::Right(send_message(self, message))
+        }
     }
 }
 
+async fn send_with_files(send: MessageSend<'_>, message: StoreMessage) -> Result<Response, Error> {
+    let (service, stream) = (send.membership.service, message.0.into());
+    let record = message.1.clone().into_record(service.host.get_time().wall);
+    let attachments = list_attachments(decode_content(&record)?.1);
+    append_with_files(service, (stream, record), &attachments, send_message(send, message)).await
+}
+
 async fn send_message(
-    MessageSend { membership, read_sequence }: MessageSend<'_>,
+    MessageSend { membership, read_sequence, .. }: MessageSend<'_>,
     message: StoreMessage,
 ) -> Result<Response, Error> {
     let Membership { service, caller, conversation } = membership;

@@ -9,7 +9,7 @@ use super::annotations::{read_message, repeat_while_outdated};
 use super::message_parts::list_attachments;
 use super::{Membership, conversations, messages};
 use crate::Service;
-use crate::media::delete_attachments;
+use crate::media::RecordDeletion;
 use crate::outbox::admit_deletion;
 use crate::validation::create_field_error;
 
@@ -21,20 +21,23 @@ pub(crate) async fn take_down_message(
     service: &Service,
     &TakeDownMessage(conversation, sequence): &TakeDownMessage,
 ) -> Result<(), Error> {
+    let deletion = RecordDeletion { service, stream: conversation.into(), sequence, caller: None };
     repeat_while_outdated(async || {
         let (record, edits) = read_message(service, conversation, sequence, true).await?;
         let record =
             record.ok_or_else(|| Error::new(ErrorCode::NotFound, "the message does not exist"))?;
         if record.get_payload().is_none() {
-            return Ok(());
+            return deletion.repeat_deletion().await;
         }
         if !is_erasable(&record) {
             return Err(create_field_error("sequence", "a change to a group cannot be deleted"));
         }
         admit_deletion(service, conversation, sequence)?;
-        delete_attachments(service, &list_attachments(decode_content(&record)?.1)).await?;
+        let attachments = list_attachments(decode_content(&record)?.1);
         let erase = EraseMessage { conversation, sequence, now: service.host.get_time().wall };
-        service.propose_command(conversation.get_home_cell(), EraseWithEdits { erase, edits }).await
+        let (cell, command) = (conversation.get_home_cell(), EraseWithEdits { erase, edits });
+        let propose = async |command| service.propose_with_query(cell, None, command).await;
+        deletion.commit_deletion(command.into(), (&attachments, None), propose).await
     })
     .await
 }

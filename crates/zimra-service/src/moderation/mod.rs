@@ -8,7 +8,7 @@ mod export_cursors;
 mod reports;
 mod targets;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::admin::AccountSelector;

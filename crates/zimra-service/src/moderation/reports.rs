@@ -5,6 +5,7 @@
 //! they are, under a hold in their owner's cell.
 
 use serde::{Deserialize, Serialize};
+use zimra_protocol::ErrorCode::{NotHolder, OutcomeUnknown};
 use zimra_protocol::api::{Attachment, MessageContent, MessageRange, Response};
 use zimra_protocol::limits::MAX_COMMENT_BYTES;
 use zimra_protocol::moderation::{OpenReport, Report, ReportId, ReportReason, Target};
@@ -17,7 +18,7 @@ use zimra_social::streams::StreamKey;
 
 use super::export::ReadAccount;
 use super::targets::{decrypt_target, encrypt_target};
-use crate::media::set_files_held;
+use crate::media::{Reservation, deliver_holds, has_file_effects, set_files_held};
 use crate::validation::{check_size, create_field_error};
 use crate::writes::{Caller, KeyScope, WriteId, WriteOperation};
 use crate::{Service, messaging};
@@ -61,48 +62,80 @@ impl<'a> WriteOperation<'a> for ReportWrite<'a> {
     }
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
-        let (Caller { service, account: reporter, .. }, Self(target, reason, comment)) =
-            (caller, self);
-        let evidence = match target {
-            Target::Account(account) => read_profile(service, account).await?,
-            Target::Post(post) => {
-                service.call_cell(post.author.cell, ReadPostEvidence(post)).await?
+        let (service, cell) = (caller.service, caller.account.cell);
+        if !has_file_effects(service, cell)? {
+            let evidence = self.read_evidence(caller).await?;
+            let files = list_files(&evidence).to_vec();
+            self.commit_report(caller, &id, evidence).await?;
+            hold_files(service, cell, &files).await.map_err(Error::into_unknown_outcome)?;
+            return Ok(Response::Done);
+        }
+        let mut reservation = Reservation::new(service, cell);
+        let commit = async {
+            // A record is deleted before its files, so one that outlasts their reservation had them then.
+            let mut evidence = self.read_evidence(caller).await?;
+            while reservation.add_files(service, list_files(&evidence)).await? {
+                evidence = self.read_evidence(caller).await?;
             }
+            Ok::<_, Error>(self.commit_report(caller, &id, evidence).await)
+        };
+        match commit.await {
+            Ok(Ok(())) => {
+                reservation.release_files(service).await.map_err(Error::into_unknown_outcome)?;
+                Ok(Response::Done)
+            }
+            // The report may yet be committed.
+            Ok(Err(error)) if matches!(error.code, OutcomeUnknown | NotHolder) => Err(error),
+            Ok(Err(error)) | Err(error) => {
+                service.spawn_task(async move |it| _ = reservation.release_files(&it).await);
+                Err(error)
+            }
+        }
+    }
+}
+
+impl ReportWrite<'_> {
+    async fn read_evidence(&self, caller: Caller<'_>) -> Result<Option<Evidence>, Error> {
+        let service = caller.service;
+        match self.0 {
+            Target::Account(account) => read_profile(service, account).await,
+            Target::Post(post) => service.call_cell(post.author.cell, ReadPostEvidence(post)).await,
             Target::Message(conversation, sequence) => {
-                read_message(service, reporter, conversation, sequence).await?
+                read_message(service, caller.account, conversation, sequence).await
             }
             Target::File(_) | Target::Report(_) => {
-                return Err(create_field_error(
-                    "target",
-                    "target must be an account, a post or a message",
-                ));
+                Err(create_field_error("target", "target must be an account, a post or a message"))
             }
-        };
-        let files = evidence.as_ref().map(|it| it.files.clone()).unwrap_or_default();
+        }
+    }
+
+    async fn commit_report(
+        &self,
+        Caller { service, account: reporter, .. }: Caller<'_>,
+        id: &WriteId,
+        evidence: Option<Evidence>,
+    ) -> Result<(), Error> {
         let report = evidence.map(|Evidence { account, texts, files }| Report {
             reporter,
             account,
-            target,
-            reason,
-            comment: comment.into(),
+            target: self.0.clone(),
+            reason: self.1,
+            comment: self.2.into(),
             texts,
             files,
         });
         let (write, now) = (id.get_fingerprint(), service.host.get_time().wall);
         service.advance_clock(reporter.cell);
         let command = FileReport { index: reporter.index, report, write, now };
-        service.propose_write(&id, command).await?;
-        if !files.is_empty() {
-            hold_files(service, reporter.cell, &files)
-                .await
-                .map_err(Error::into_unknown_outcome)?;
-        }
-        Ok(Response::Done)
+        service.propose_write(id, command).await.map(drop)
     }
 }
 
-/// Starts the holds of the open reports of `cell` that name `files`. That follows the report's commit, so
-/// that a refused report, or the repeat of a resolved one, holds nothing.
+fn list_files(evidence: &Option<Evidence>) -> &[MediaKey] {
+    evidence.as_ref().map_or(&[], |it| &it.files)
+}
+
+/// Starts the holds of the open reports of `cell` that name `files`, under rules without notices.
 async fn hold_files(service: &Service, cell: CellId, files: &[MediaKey]) -> Result<(), Error> {
     let sequences = {
         let state = service.host.read_cell(cell)?;
@@ -113,16 +146,24 @@ async fn hold_files(service: &Service, cell: CellId, files: &[MediaKey]) -> Resu
     set_files_held(service, reports, files, true).await
 }
 
-/// Ends the report's hold first, because its erasure removes the names of the files.
 pub(super) async fn resolve_report(
     service: &Service,
     cell: CellId,
     &ResolveReport(sequence): &ResolveReport,
 ) -> Result<(), Error> {
     let files = service.host.read_cell(cell)?.reported_files.get(&sequence).cloned();
-    let reports = vec![ReportId { cell, sequence }];
-    set_files_held(service, reports, &files.unwrap_or_default(), false).await?;
-    service.propose_command(cell, ResolveReport(sequence)).await
+    let files = files.unwrap_or_default();
+    if !has_file_effects(service, cell)? {
+        // Earlier rules keep no name of a resolved report's files, so its hold ends first.
+        set_files_held(service, vec![ReportId { cell, sequence }], &files, false).await?;
+    }
+    service.propose_command(cell, ResolveReport(sequence)).await?;
+    if let Some(file) = files.first() {
+        // After a failure, the outbox ends the hold.
+        let delivery = deliver_holds(service, cell, &files, []);
+        let _ = service.skip_if_unreachable(file.owner.cell, delivery).await;
+    }
+    Ok(())
 }
 
 fn list_descriptions<File>(attachments: &[Attachment<File>]) -> impl Iterator<Item = String> {

@@ -28,13 +28,13 @@ fn send_request(cluster: &TestCluster, request: ModerationRequest) -> Moderation
     cluster.block_on(cluster.get_access_service().moderate(request)).unwrap()
 }
 
-fn perform_act(cluster: &TestCluster, kind: ActKind, target: Target<AccountSelector>) {
+pub(crate) fn perform_act(cluster: &TestCluster, kind: ActKind, target: Target<AccountSelector>) {
     let act = Act { kind, target, operator: "ngozi".into(), reason: String::new() };
     let key = cluster.get_access_service().generate_random_bytes();
     send_request(cluster, ModerationRequest::Perform { act, key });
 }
 
-fn build_report(user: TestUser, target: Target) -> Request {
+pub(crate) fn build_report(user: TestUser, target: Target) -> Request {
     user.build_request(AccountRequest::Report {
         target,
         reason: ReportReason::Harassment,
@@ -42,7 +42,7 @@ fn build_report(user: TestUser, target: Target) -> Request {
     })
 }
 
-fn list_reports(user: TestUser) -> Vec<OpenReport> {
+pub(crate) fn list_reports(user: TestUser) -> Vec<OpenReport> {
     match send_request(
         user.cluster,
         ModerationRequest::ListReports { cell: user.key.cell, after: 0 },
@@ -196,7 +196,7 @@ fn reported_file_outlives_its_deletion_until_its_last_report_ends() {
         if is_resolved {
             perform_act(&cluster, ActKind::Resolve, Target::Report(reports[1].id));
         } else {
-            let (holder, cell) = (cluster.get_holder(author.key.cell), author.key.cell);
+            let (holder, cell) = (cluster.get_holder(user.key.cell), user.key.cell);
             let expiry = cluster.get_state(cell).clock.get_time() + REPORT_RETENTION;
             cluster.block_on(holder.propose_command(cell, AdvanceClock(expiry))).unwrap();
         }

@@ -53,6 +53,10 @@ impl Flow {
             Topic::Publishing(
                 FollowerCount { author: account } | Block { target: account, .. },
             ) => Self::Relations(account),
+            Topic::Files(topic) => Self::Relations(AccountKey {
+                cell: topic.destination,
+                index: topic.get_owner_index(),
+            }),
             Topic::Publishing(Activity { .. }) => Self::Activity,
             Topic::Publishing(Reply(link) | DeletedReply(link)) => {
                 Self::Relations(link.parent.author)

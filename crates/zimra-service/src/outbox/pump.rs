@@ -124,7 +124,7 @@ impl Pump {
             let entries = state.outbox.get_queue(self.class).list_entries(*position);
             entries.take(PREFETCH_BATCH_LENGTH).filter_map(|(_, topic, _)| match topic {
                 Topic::Messaging(topic) => Some((&state.streams, topic.get_conversation()?.into())),
-                Topic::Publishing(_) | Topic::Recovery(_) => None,
+                Topic::Publishing(_) | Topic::Recovery(_) | Topic::Files(_) => None,
             })
         }));
     }

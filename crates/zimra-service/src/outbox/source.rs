@@ -200,7 +200,7 @@ impl Source {
             // The record may be in the archive by the time of a later attempt.
             let own_message = match topic {
                 Topic::Messaging(topic) => topic.find_own_message(state, version),
-                Topic::Publishing(_) | Topic::Recovery(_) => None,
+                Topic::Publishing(_) | Topic::Recovery(_) | Topic::Files(_) => None,
             };
             if let Topic::Messaging(change @ GroupChange(..)) = topic
                 && let Some(group) = change.get_conversation()

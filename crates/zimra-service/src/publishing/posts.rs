@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Attachment, MediaPurpose, Post, Response};
 use zimra_protocol::codec::{self, Encoded};
 use zimra_protocol::limits::MAX_TEXT_BYTES;
-use zimra_protocol::{AccountKey, Error, ErrorCode, MediaId, PostId, PostKey};
-use zimra_social::Command;
+use zimra_protocol::{AccountKey, Error, ErrorCode, MediaId, MediaKey, PostId, PostKey};
 use zimra_social::engagement::{StoredCounts, find_counts};
 use zimra_social::outbox::DeliveryClass;
 use zimra_social::publishing::{
     CreatePost, PostContent, PostVersion, ReplyLink, Topic, build_deletion,
 };
 use zimra_social::streams::{Record, StreamKey};
+use zimra_social::{Command, Outcome};
 
 use super::activity_limits::admit_post;
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
@@ -20,7 +20,9 @@ use super::recent_posts::read_recent_posts;
 use super::shown_counts::CountsRead;
 use super::{cache_posts, notices, warming};
 use crate::Service;
-use crate::media::{check_text_with_attachments, decrypt_attachments, delete_attachments};
+use crate::media::{
+    RecordDeletion, append_with_files, check_text_with_attachments, decrypt_attachments,
+};
 use crate::outbox::check_backlog;
 use crate::records::{AppendSearches, StoredRecord};
 use crate::validation::check_size;
@@ -36,6 +38,7 @@ pub(super) fn decrypt_post(service: &Service, post_id: PostId) -> Result<PostKey
 
 pub(super) struct PostCreation {
     reply_to: Option<PostKey>,
+    attachments: Vec<Attachment<MediaKey>>,
 }
 
 impl<'a> WriteOperation<'a> for PostCreation {
@@ -54,7 +57,7 @@ impl<'a> WriteOperation<'a> for PostCreation {
             .map_err(|error| error.with_field("reply_to"))?;
         let record =
             NewRecord::new(caller, PostContent { reply_to, text, encoded_attachments }.to_body())?;
-        Ok((Self { reply_to }, (StreamKey::Posts(caller.account), record)))
+        Ok((Self { reply_to, attachments }, (StreamKey::Posts(caller.account), record)))
     }
 
     fn is_proposed_directly(&self) -> bool {
@@ -64,15 +67,27 @@ impl<'a> WriteOperation<'a> for PostCreation {
     async fn apply_write(
         self,
         Caller { service, .. }: Caller<'a>,
-        (_, record): Self::Identity,
+        (stream, record): Self::Identity,
     ) -> Result<Response, Error> {
         let record = record.into_record(service.host.get_time().wall);
-        match self.reply_to {
-            Some(parent) => Box::pin(create_reply(service, record, parent)).await,
-            None => {
-                store_post(service, &StorePost { record, is_parent_missing: false, searches: None })
-                    .await
-            }
+        if self.attachments.is_empty() {
+            return create_post(service, record, self.reply_to).await;
+        }
+        let creation = create_post(service, record.clone(), self.reply_to);
+        Box::pin(append_with_files(service, (stream, record), &self.attachments, creation)).await
+    }
+}
+
+async fn create_post(
+    service: &Service,
+    record: Record,
+    reply_to: Option<PostKey>,
+) -> Result<Response, Error> {
+    match reply_to {
+        Some(parent) => Box::pin(create_reply(service, record, parent)).await,
+        None => {
+            store_post(service, &StorePost { record, is_parent_missing: false, searches: None })
+                .await
         }
     }
 }
@@ -222,24 +237,27 @@ impl<'a> WriteOperation<'a> for PostDeletion {
     }
 
     async fn apply_write(self, caller: Caller<'a>, id: WriteId) -> Result<Response, Error> {
-        let (command, has_files) = prepare_deletion(caller.service, self.0).await?;
-        match caller.service.propose_write(&id, command).await {
-            Err(error) if has_files => Err(error.into_unknown_outcome()),
-            result => result.map(|_| Response::Done),
-        }
+        let propose = async |command| caller.service.propose_write(&id, command).await;
+        delete_post(caller.service, self.0, Some(caller.account), propose).await?;
+        Ok(Response::Done)
     }
 }
 
-/// Deletes the files of `post`. Returns the command that deletes the post, and whether it had files.
-async fn prepare_deletion(service: &Service, post: PostKey) -> Result<(Command, bool), Error> {
-    let record = service.read_record(StreamKey::Posts(post.author), post.sequence.into()).await?;
-    let record = record.ok_or_else(create_not_found_error)?;
+/// Passes the command that deletes `post` and its files to `propose`. `caller` is `None` for an operator.
+async fn delete_post(
+    service: &Service,
+    post: PostKey,
+    caller: Option<AccountKey>,
+    propose: impl AsyncFnOnce(Command) -> Result<Outcome, Error>,
+) -> Result<(), Error> {
+    let (stream, sequence) = (StreamKey::Posts(post.author), post.sequence.into());
+    let record = service.read_record(stream, sequence).await?.ok_or_else(create_not_found_error)?;
     let content = PostContent::from_record(&record);
     let attachments = content.map(PostContent::list_attachments).unwrap_or_default();
-    delete_attachments(service, &attachments).await?;
     let command =
         content.map_or(Command::NoOperation, |it| build_deletion((post, record.created_at), it));
-    Ok((command, !attachments.is_empty()))
+    let deletion = RecordDeletion { service, stream, sequence, caller };
+    deletion.commit_deletion(command, (&attachments, None), propose).await
 }
 
 /// Asks the cell of its author to delete a post, for an operator.
@@ -250,6 +268,6 @@ pub(crate) async fn take_down_post(
     service: &Service,
     &TakeDownPost(post): &TakeDownPost,
 ) -> Result<(), Error> {
-    let (command, _) = prepare_deletion(service, post).await?;
-    service.propose_with_query(post.author.cell, None, command).await.map(drop)
+    let propose = async |command| service.propose_with_query(post.author.cell, None, command).await;
+    delete_post(service, post, None, propose).await
 }

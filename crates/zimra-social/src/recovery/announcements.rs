@@ -94,6 +94,7 @@ pub(super) fn announce_recovery(
         messaging::publish_suspensions(state);
         publishing::supersede_lost_heads(state);
         publishing::query_follower_counts(state, |cell| cell != own_cell);
+        crate::file_effects::reconcile_with_cells(state, &BTreeSet::from([own_cell]));
         publish_notices(state, cells.into_iter().filter(|&cell| cell != own_cell));
     }
 }
@@ -122,6 +123,7 @@ pub(crate) fn apply_notices(
         counts.get(&cell).is_some_and(|it| count < *it)
     });
     messaging::reconcile_with_cells(state, &cells);
+    crate::file_effects::reconcile_with_cells(state, &cells);
     if RecoveryNotice::from_state(state).counts != RecoveryCounts::default() {
         // Those cells may have lost this one's announcement.
         publish_notices(state, cells.into_iter());

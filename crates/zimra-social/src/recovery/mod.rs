@@ -100,6 +100,7 @@ impl Gaps {
             StreamKey::Replies(_)
             | StreamKey::Changes(_)
             | StreamKey::Passes(_)
+            | StreamKey::FileMarkers(_)
             | StreamKey::Acts(_)
             | StreamKey::DeferredDeletions(_)
             | StreamKey::ReplyHeaders(_)

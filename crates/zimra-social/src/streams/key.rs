@@ -30,6 +30,7 @@ const ACTS_VALUE: u64 = 23;
 const REPORTS_VALUE: u64 = 22;
 /// The first of one value for each [`MediaPurpose`].
 const FIRST_MEDIA_VALUE: u64 = 24;
+const FILE_MARKERS_VALUE: u64 = 27;
 
 /// A stream of numbered records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub enum StreamKey {
     Acts(CellId),
     /// The reports of a cell's accounts, stored likewise.
     Reports(CellId),
+    /// The [`crate::media::FileMarker`]s of an account's files.
+    FileMarkers(AccountKey),
 }
 
 impl StreamKey {
@@ -78,6 +81,7 @@ impl StreamKey {
             | Self::Counts(account)
             | Self::Notifications(account)
             | Self::Media(account, _)
+            | Self::FileMarkers(account)
             | Self::Results(account, _) => account.cell,
             Self::Replies(post) => post.author.cell,
             Self::Acts(cell) | Self::Reports(cell) => cell,
@@ -104,6 +108,7 @@ impl StreamKey {
             Self::Media(owner, purpose) => {
                 (owner, ACCOUNT_KIND, FIRST_MEDIA_VALUE + purpose as u64)
             }
+            Self::FileMarkers(owner) => (owner, ACCOUNT_KIND, FILE_MARKERS_VALUE),
             Self::Acts(cell) => (AccountKey { cell, index: 0 }, ACCOUNT_KIND, ACTS_VALUE),
             Self::Reports(cell) => (AccountKey { cell, index: 0 }, ACCOUNT_KIND, REPORTS_VALUE),
             Self::Replies(post) => (post.author, REPLIES_KIND, post.sequence.into()),

@@ -216,11 +216,6 @@ impl Workload {
             let path = format!("/v1/media/{}", get_text(&post["attachments"][0], "media_id"));
             let mut response = follower.send_raw_request("GET", &path, &[], "");
             let content = response.body_mut().read_to_string().unwrap();
-            // A deletion commits that of the files first, and this one was not acknowledged at the cut.
-            if numbers.get(2) == Some(&number) && response.status() == 404 {
-                println!("the cut is within the deletion of post {number}");
-                continue;
-            }
             assert!(
                 content == generate_content(number),
                 "file {number} of {numbers:?} gives {}",

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use serde_json::{Value, json};
 use ureq::Body;
 use ureq::http::Response;
-use zimra_client::api::{Attachment, MediaPurpose, SyncPosition};
+use zimra_client::api::{Attachment, FileDescriptor, MediaPurpose, SyncPosition};
 use zimra_client::{Error, ErrorCode, generate_key};
 use zimra_protocol::hash::hash_bytes;
 
@@ -182,6 +182,48 @@ async fn media_methods_work() -> Result<(), Error> {
         ErrorCode::NotFound
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn refused_part_changes_no_byte() -> Result<(), Error> {
+    let environment = Environment::new();
+    let _server = environment.start_cluster("");
+    let (_, ada) = sign_up(&environment, "ada", LAGOS).await;
+    let content = generate_content(300 * 1024);
+    let file = FileDescriptor::new("image/png".parse()?, content.as_bytes());
+    let upload = ada.create_upload(MediaPurpose::Post, file, None).await?;
+    let upload_id = upload.upload_id;
+    for is_sent in [false, true] {
+        if is_sent {
+            ada.write_part(upload_id, 0, content.clone()).await?;
+        }
+        let expected = ada.get_upload(upload_id).await?;
+        for (offset, size_bytes) in [(1024, 300 * 1024), (0, 200_000), (24, 300 * 1024 - 24)] {
+            let error = ada.write_part(upload_id, offset, vec![0; size_bytes]).await.unwrap_err();
+            assert_eq!(ada.get_upload(upload_id).await?, expected);
+            let range = format!("from {offset} to {}", offset as usize + size_bytes);
+            assert!(
+                error.code == ErrorCode::InvalidRequest && error.detail.ends_with(&range),
+                "{error}"
+            );
+        }
+    }
+    ada.complete_upload(upload_id).await.map(drop)
+}
+
+#[tokio::test]
+async fn upload_whose_completion_is_rate_limited_has_an_unknown_outcome() {
+    let environment = Environment::new();
+    environment.extend_profile("limits.account_writes = { per_second = 1, burst = 1 }");
+    let _server = environment.start_cluster("");
+    let (_, ada) = sign_up(&environment, "ada", LAGOS).await;
+    let (content, key) = (generate_content(300_000), generate_key());
+    let upload_file = |key| {
+        ada.upload_media(MediaPurpose::Post, "audio/ogg".parse().unwrap(), content.clone(), key)
+    };
+    // The declaration takes the only token. A stall of a second gives the completion another.
+    let code = upload_file(Some(key)).await.err().map(|error| error.code);
+    assert_eq!(code.unwrap_or(ErrorCode::OutcomeUnknown), ErrorCode::OutcomeUnknown);
 }
 
 #[test]

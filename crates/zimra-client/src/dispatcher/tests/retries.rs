@@ -49,6 +49,25 @@ fn unanswered_write_has_unknown_outcome() {
 }
 
 #[test]
+fn part_that_may_be_stored_has_unknown_outcome() {
+    use ErrorCode::{OutcomeUnknown, Overloaded, RateLimited, Unavailable};
+    use zimra_protocol::api::{FileBytes, MediaRequest};
+
+    for (behaviour, expected) in [
+        (Behaviour::Paused, OutcomeUnknown),
+        (Behaviour::Failing(Unavailable.into()), OutcomeUnknown),
+        (Behaviour::Failing(Overloaded.into()), Overloaded),
+        (Behaviour::Failing(RateLimited.into()), RateLimited),
+    ] {
+        let mut harness = start_with(behaviour);
+        let (upload_id, bytes) = (zimra_protocol::UploadId([1; 16]), FileBytes(vec![0].into()));
+        let part = MediaRequest::WritePart { upload_id, offset: 0, bytes };
+        let receiver = harness.submit_operation(part.into(), super::harness::TIMEOUT);
+        assert_eq!(harness.wait_for_reply(receiver).0.unwrap_err().code, expected);
+    }
+}
+
+#[test]
 fn later_refusal_does_not_hide_unknown_outcome() {
     let lost_reply = Behaviour::Failing(ErrorCode::OutcomeUnknown.into());
     for first_attempt in [Behaviour::Dead, Behaviour::Paused, lost_reply] {
