@@ -203,6 +203,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Files and uploads
 
+- [With a holder down, a completion never named a missing part](completion-waited-for-every-holder.md)
+- [Discarded parts returned with a holder that was down](discarded-parts-returned.md)
 - [A group's admin destroyed a file of another conversation](admin-deleted-a-shared-file.md)
 - [A message or post with a deleted file got 201](deleted-file-was-attached.md)
 - [Files were deleted before their record](files-were-deleted-before-their-record.md)

@@ -190,6 +190,10 @@ pub struct AbortUploads(pub Vec<MediaName>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RepeatCompletions(pub Vec<MediaName>);
 
+/// Discards all parts of an upload that has done so this often before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardParts(pub MediaName, pub u32);
+
 define_requests! {
     Media: Command -> Outcome {
         CreateUpload -> AppendOutcome,
@@ -200,6 +204,7 @@ define_requests! {
         SetHold -> (),
         AbortUploads -> (),
         RepeatCompletions -> (),
+        DiscardParts -> (),
     }
 }
 
@@ -261,6 +266,11 @@ impl CellState {
         self.media.has_expired_entries(now) || self.media_holds.list_expired(now).next().is_some()
     }
 
+    /// Returns how often the incomplete upload of `name` has discarded its parts.
+    pub fn count_discards(&self, name: MediaName) -> u32 {
+        self.discard_counts.get(&name).copied().unwrap_or(0)
+    }
+
     /// Returns the stream of the file `name`.
     pub fn get_media_stream(&self, name: MediaName) -> StreamKey {
         StreamKey::Media(AccountKey { cell: self.cell, index: name.owner }, name.purpose)
@@ -283,6 +293,8 @@ impl CellState {
             let record = self.streams.get_tail_record(stream, sequence);
             (name, record.as_ref().and_then(MediaRecord::find_descriptor))
         })
+    }
+
     /// Like [`Self::is_media_deleted`], but also if a report still keeps the deleted file.
     pub(crate) fn is_media_unreadable(&self, name: MediaName) -> bool {
         self.is_media_deleted(name) || self.media_holds.is_evidence_only(name)
@@ -321,6 +333,12 @@ pub(crate) fn apply_command(state: &mut CellState, command: Command) -> Result<O
                 }
             }
             Ok(Outcome::SetHold(()))
+        }
+        Command::DiscardParts(DiscardParts(name, count)) => {
+            if state.media.find_upload(name).is_some() && state.count_discards(name) == count {
+                state.discard_counts.insert(name, count + 1);
+            }
+            Ok(Outcome::DiscardParts(()))
         }
         Command::AbortUploads(AbortUploads(mut names)) => {
             names.retain(|&name| state.media.find_upload(name).is_some());
@@ -391,6 +409,7 @@ fn complete_upload(state: &mut CellState, command: &CompleteUpload) -> Result<()
         return Err(Error::new(ErrorCode::Unavailable, "a holder of the file has been replaced"));
     }
     state.media.uploads.remove(&name);
+    state.discard_counts.remove(&name);
     let sequence = append_completion(state, name, now);
     if is_under_replicated && state.clock.get_rules() >= Rules::V0_7 {
         state.streams.under_replicated_completions.insert(stream.to_id(), sequence);
@@ -424,14 +443,13 @@ pub(crate) fn migrate_expiries(state: &mut CellState) {
     }
 }
 
-fn delete_file(state: &mut CellState, name: MediaName) {
-    state.media.uploads.remove(&name);
 pub(crate) fn delete_file(state: &mut CellState, name: MediaName) {
     if state.media.uploads.remove(&name).is_some() && state.clock.get_rules() >= Rules::V0_7 {
         let owner = AccountKey { cell: state.cell, index: name.owner };
         let marker = FileMarker::Abandonment.build_record(owner, name);
         state.streams.push_record(StreamKey::FileMarkers(owner), &marker);
     }
+    state.discard_counts.remove(&name);
     crate::file_effects::remove_references(state, name);
     if state.media.find_avatar(name.owner).is_some_and(|avatar| avatar.get_name() == name) {
         state.media.avatars.remove(&name.owner);

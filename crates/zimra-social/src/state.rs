@@ -89,6 +89,8 @@ pub struct CellState {
     pub omitted_notifications: Table<u32, engagement::Omissions>,
     /// What messages and reports do to files.
     pub file_effects: crate::file_effects::FileEffects,
+    /// How often each incomplete upload has discarded its parts, if it has.
+    pub(crate) discard_counts: Table<zimra_protocol::MediaName, u32>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -187,6 +189,7 @@ checkpoint_fields!(CellState {
     push.revisions,
     push.last_revision,
     file_effects,
+    discard_counts,
 });
 
 impl CellState {
@@ -217,6 +220,7 @@ impl CellState {
             reports: Default::default(),
             media_holds: Default::default(),
             file_effects: Default::default(),
+            discard_counts: Table::default(),
             reported_files: Table::default(),
             shown_counts: Default::default(),
             uncached_counts: Default::default(),

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{FileBytes, FileDescriptor};
-use zimra_protocol::{Error, ErrorCode, MediaName, MediaStage};
-use zimra_social::define_requests;
+use zimra_protocol::codec::Encoded;
+use zimra_protocol::{Error, ErrorCode, MediaName, MediaStage, SatelliteId};
 use zimra_social::media::create_not_found_error;
+use zimra_social::{TypedRequest, define_requests};
 
 use super::StoredFile;
 use super::blocks::{BLOCK_BYTES, Blocks, count_blocks, join_blocks};
@@ -15,12 +16,13 @@ use super::copies::{copy_file, copy_pending_files};
 use super::holder::StoreResult;
 use super::pending::record_pending_file;
 use super::progress::{FileState, get_file_state};
-use crate::Service;
 use crate::archive::PartitionId;
-use crate::archive::calls::{convert_holder_error, run_holder_job};
+use crate::archive::calls::{call_holder, convert_holder_error, run_holder_job};
 use crate::archive::holder::{Holder, HolderError};
 use crate::archive::placement::Placement;
 use crate::archive::reconciliation::register_copy;
+use crate::service::require_output;
+use crate::{CallOptions, Service};
 
 /// Syncs a part of an upload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +94,41 @@ pub struct FindCompletedFiles {
     pub(super) revision: u64,
 }
 
+/// Answers a call about an upload that has discarded its parts this often.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AfterDiscards(u32, Encoded<crate::WorkerCall>);
+
+/// Sends `call`, which is about `file`, to `member`.
+pub(super) async fn call_member<C: TypedRequest<crate::WorkerCall, crate::WorkerReply>>(
+    service: &Service,
+    StoredFile { partition, discard_count, .. }: StoredFile,
+    member: SatelliteId,
+    call: C,
+    options: CallOptions,
+) -> Result<C::Output, Error> {
+    if discard_count == 0 {
+        return call_holder(service, partition, member, call, options).await;
+    }
+    let call = AfterDiscards(discard_count, Encoded::new(&call.into()));
+    let reply = call_holder(service, partition, member, call, options).await?;
+    require_output(reply.decode().ok().and_then(C::extract_output))
+}
+
+impl AfterDiscards {
+    fn unwrap_call(self) -> Option<WorkerCall> {
+        let Ok(crate::WorkerCall::Media(mut call)) = self.1.decode() else { return None };
+        let (WorkerCall::WritePart(WritePart { file, .. })
+        | WorkerCall::CompleteFile(CompleteFile { file, .. })
+        | WorkerCall::ListBlocks(ListBlocks(file))
+        | WorkerCall::ReadBlocks(ReadBlocks(file, _))) = &mut call
+        else {
+            return None;
+        };
+        file.discard_count = self.0;
+        Some(call)
+    }
+}
+
 define_requests! {
     Media: WorkerCall -> WorkerReply {
         WritePart -> (),
@@ -103,6 +140,7 @@ define_requests! {
         ProbeFiles -> FileState,
         ProbeLoss -> bool,
         FindCompletedFiles -> Vec<MediaName>,
+        AfterDiscards -> Encoded<crate::WorkerReply>,
     }
 }
 
@@ -159,6 +197,11 @@ pub(crate) async fn handle_worker_call(
             let files = job.await?.into_iter().map(|file| (file, placement)).collect();
             copy_pending_files(service, files).await.map(WorkerReply::CopyFiles)
         }
+        WorkerCall::AfterDiscards(call) => {
+            let call = call.unwrap_call().ok_or(ErrorCode::Internal)?;
+            let reply = Box::pin(handle_worker_call(service, &call)).await?;
+            Ok(WorkerReply::AfterDiscards(Encoded::new(&crate::WorkerReply::Media(reply))))
+        }
         WorkerCall::ProbeFiles(ProbeFiles(partition)) => {
             Ok(WorkerReply::ProbeFiles(get_file_state(service, partition)))
         }
@@ -203,7 +246,7 @@ async fn read_file(service: &Service, call: ReadFile) -> Result<Option<FileBytes
     let indexes = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
     let job = run_media_job(service, partition, Some(placement), move |holder| {
         let file = match descriptor {
-            Some(descriptor) => Some(StoredFile { partition, name, descriptor }),
+            Some(descriptor) => Some(StoredFile::new(partition, name, descriptor)),
             None => holder.read_partition(partition, version, |it| it.resolve_file(name, None))?,
         };
         let Some(file) = file else { return Ok(None) };

@@ -16,7 +16,7 @@ use zimra_protocol::{Error, ErrorCode, MediaName, SatelliteId, StoreError};
 
 use super::StoredFile;
 use super::blocks::{BLOCK_BYTES, Blocks, count_blocks, join_blocks, list_runs, merge_blocks};
-use super::calls::{ListBlocks, ProbeLoss, ReadBlocks, run_media_job};
+use super::calls::{ListBlocks, ProbeLoss, ReadBlocks, call_member, run_media_job};
 use super::holder::StoreResult;
 use super::pending::{PendingFile, record_pending_file};
 use super::progress::{record_received_blocks, run_write_job};
@@ -48,7 +48,7 @@ enum Sources {
 /// The copies that a worker is making.
 #[derive(Default)]
 pub(in crate::archive) struct RunningCopies(
-    RefCell<BTreeMap<(PartitionId, MediaName, Sources), SharedCopy>>,
+    RefCell<BTreeMap<(PartitionId, MediaName, u32, Sources), SharedCopy>>,
 );
 
 /// Starts `task`, which goes on if the receiver of its output is dropped.
@@ -67,7 +67,7 @@ pub(super) async fn copy_file(service: &Service, file: PendingFile) -> CopyResul
 }
 
 async fn copy_from_sources(service: &Service, file: PendingFile, sources: Sources) -> CopyResult {
-    let key = (file.0.partition, file.0.name, sources);
+    let key = (file.0.partition, file.0.name, file.0.discard_count, sources);
     let start_copy = || {
         spawn_with_output(service, async move |service| {
             let result = assemble_file(&service, file, sources).await;
@@ -108,7 +108,7 @@ async fn assemble_file(
     let mut listings = FuturesUnordered::from_iter(peers.into_iter().map(async |peer| {
         let is_member = placement.has_member(peer);
         let options = if is_member { BACKGROUND_OPTIONS } else { CallOptions::default() };
-        (peer, call_holder(service, partition, peer, ListBlocks(file), options).await)
+        (peer, call_member(service, file, peer, ListBlocks(file), options).await)
     }));
     while let Some(absent_index) = blocks.iter().position(Option::is_none) {
         match listings.next().await {
@@ -145,7 +145,7 @@ async fn fetch_blocks(
 ) -> Option<()> {
     let flags = blocks.iter().zip(listing).map(|(block, &is_listed)| block.is_none() && is_listed);
     let read_blocks = async |indexes, options| {
-        call_holder(service, file.partition, peer, ReadBlocks(file, indexes), options).await
+        call_member(service, file, peer, ReadBlocks(file, indexes), options).await
     };
     let timeout = CopyTimeout::new();
     for indexes in list_runs(flags, STEP_BYTES / BLOCK_BYTES) {

@@ -127,7 +127,7 @@ impl Holder {
             return Ok(None);
         }
         // A completion removes the partial file only after it has written the other.
-        let partial_blocks = self.media.read_parts(file, indexes.clone())?;
+        let partial_blocks = self.media.read_parts(&file.to_partial_file(), indexes.clone())?;
         let mut blocks = self.media.read_blocks(file, MediaStage::Complete, indexes)?;
         merge_blocks(&mut blocks, partial_blocks);
         Ok(Some(blocks))
@@ -143,7 +143,7 @@ impl Holder {
     ) -> Result<(), HolderError> {
         self.prepare_file_write(file)?;
         if !self.media.has_blocks(file, 1)? {
-            self.media.write_part(file, first_index, content, is_padded)?;
+            self.media.write_part(&file.to_partial_file(), first_index, content, is_padded)?;
         }
         self.remove_if_deleted(file.partition, file.name).map(drop)
     }
@@ -154,7 +154,7 @@ impl Holder {
         file: &StoredFile,
         content: &[u8],
     ) -> Result<StoreResult, HolderError> {
-        let StoredFile { partition, name, ref descriptor } = *file;
+        let StoredFile { partition, name, ref descriptor, .. } = *file;
         let (store, directory) = (&self.media.store, partition.to_directory());
         if hash_bytes(content) != descriptor.sha256 {
             store.remove_file(directory, name, MediaStage::Partial)?;
@@ -278,7 +278,7 @@ impl StoredPartition<'_> {
             ),
             descriptor => descriptor,
         };
-        Ok(descriptor.map(|descriptor| StoredFile { partition: self.partition, name, descriptor }))
+        Ok(descriptor.map(|descriptor| StoredFile::new(self.partition, name, descriptor)))
     }
 
     /// Lists the files that `batch` completes, unless they are deleted.

@@ -46,6 +46,22 @@ pub(super) struct StoredFile {
     pub(super) partition: PartitionId,
     name: MediaName,
     descriptor: FileDescriptor,
+    /// How often its upload has discarded all parts. Only a [`calls::AfterDiscards`] transmits it.
+    #[serde(skip)]
+    discard_count: u32,
+}
+
+impl StoredFile {
+    fn new(partition: PartitionId, name: MediaName, descriptor: FileDescriptor) -> Self {
+        Self { partition, name, descriptor, discard_count: 0 }
+    }
+
+    /// Returns the file as the checksums of its parts cover it, so that a discarded part is absent.
+    fn to_partial_file(mut self) -> Self {
+        let hash = self.descriptor.sha256.iter_mut();
+        hash.zip(self.discard_count.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        Self { discard_count: 0, ..self }
+    }
 }
 
 impl PartitionId {

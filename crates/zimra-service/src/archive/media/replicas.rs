@@ -4,22 +4,22 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::FileBytes;
 use zimra_protocol::{Error, ErrorCode, MediaName, SatelliteId};
-use zimra_social::media::{CompleteUpload, MediaRecord, create_not_found_error};
+use zimra_social::media::{CompleteUpload, DiscardParts, MediaRecord, create_not_found_error};
 use zimra_social::{CellState, TypedRequest};
 
 use super::StoredFile;
 use super::blocks::{BLOCK_BYTES, count_blocks, list_runs};
-use super::calls::{CompleteFile, ListBlocks, ReadFile, WritePart};
+use super::calls::{CompleteFile, ListBlocks, ReadFile, WritePart, call_member};
 use super::copies::spawn_with_output;
 use super::holder::StoreResult;
 use crate::archive::PartitionId;
-use crate::archive::calls::{BACKGROUND_OPTIONS, call_holder};
+use crate::archive::calls::BACKGROUND_OPTIONS;
 use crate::archive::candidates::is_quorum;
 use crate::archive::placement::Placement;
 use crate::archive::reader::{estimate_reply_time, query_holders};
@@ -43,6 +43,10 @@ fn create_content_error(field: &'static str, detail: String) -> Error {
     Error { is_final: false, ..Error::new(ErrorCode::InvalidRequest, detail).with_field(field) }
 }
 
+fn create_missing_part_error(offset: usize) -> Error {
+    create_content_error("upload_id", format!("the part at offset {offset} is missing"))
+}
+
 impl OpenUpload {
     /// Returns `None` unless the upload of `name` is incomplete in `state`.
     pub(crate) fn find_upload(
@@ -54,7 +58,12 @@ impl OpenUpload {
         let partition = PartitionId::from_media_name(state.cell, name);
         let membership = partition.get_membership(service, state);
         Some(Self {
-            file: StoredFile { partition, name, descriptor },
+            file: StoredFile {
+                partition,
+                name,
+                descriptor,
+                discard_count: state.count_discards(name),
+            },
             placement: partition.get_placement(service, state),
             membership_number: membership.number,
             leaving_holder: (membership.candidate)
@@ -68,11 +77,11 @@ impl OpenUpload {
         service: &Service,
         call: C,
     ) -> impl Stream<Item = (SatelliteId, Option<C::Output>)> + Unpin + use<C> {
-        let partition = self.file.partition;
+        let file = self.file;
         FuturesUnordered::from_iter(self.placement.list_members().map(|member| {
             let call = call.clone();
             let reply = spawn_with_output(service, async move |service| {
-                call_holder(&service, partition, member, call, BACKGROUND_OPTIONS).await.ok()
+                call_member(&service, file, member, call, BACKGROUND_OPTIONS).await.ok()
             });
             reply.map(move |reply| (member, reply.ok().flatten()))
         }))
@@ -125,42 +134,43 @@ impl OpenUpload {
         service: &Service,
         content: Option<FileBytes>,
     ) -> Result<CompleteUpload, Error> {
-        let Self { file, placement, membership_number, leaving_holder } = *self;
+        let Self { file, placement, membership_number, .. } = *self;
         let reply_times = placement.list_members().map(|member| {
             let worker = file.partition.locate_worker(service, member);
             estimate_reply_time(service, service.address, worker)
         });
-        let timeout = service.sleep_for(reply_times.fold(Duration::ZERO, Duration::max));
+        let reply_time = reply_times.fold(Duration::ZERO, Duration::max);
+        let (timeout, has_parts) = (service.sleep_for(reply_time), content.is_none());
         let mut replies = self.call_members(service, CompleteFile { file, placement, content });
-        let (mut copies, mut error) = (Vec::new(), create_quorum_error());
-        let mut refusal_count = 0;
-        while !is_quorum(service, placement, &copies)
-            || copies.iter().filter(|&&member| Some(member) != leaving_holder).count() < 2
-        {
-            let Some((member, reply)) = replies.next().await else {
-                return Err(error);
-            };
-            error = match reply {
-                None => continue,
-                Some(StoreResult::Stored) => {
-                    copies.push(member);
-                    continue;
-                }
-                Some(StoreResult::Deleted) => return Err(create_not_found_error()),
-                Some(StoreResult::Incomplete(index)) => {
-                    let detail = format!("the part at offset {} is missing", index * BLOCK_BYTES);
-                    create_content_error("upload_id", detail)
-                }
-                Some(StoreResult::WrongHash) => {
-                    let detail = "the parts have another hash than sha256, and must be sent again";
-                    create_content_error("sha256", detail.into())
-                }
-            };
-            refusal_count += 1;
-            if refusal_count == 2 {
-                return Err(error);
+        // A member waits for every other before it reports a missing part, but two holders can prove one.
+        let missing_part = async {
+            service.sleep_for(reply_time).await;
+            if has_parts
+                && let Ok(ranges) = self.list_missing_ranges(service).await
+                && let Some(range) = ranges.first()
+            {
+                return create_missing_part_error(range.start as usize);
             }
+            pending().await
+        };
+        let mut has_wrong_hash = false;
+        let result = {
+            let quorum = pin!(self.wait_for_copies(service, &mut replies, &mut has_wrong_hash));
+            match select(quorum, pin!(missing_part)).await {
+                Either::Left((result, _)) => result,
+                Either::Right((error, _)) => Err(error),
+            }
+        };
+        if result.is_err() && has_wrong_hash {
+            if super::has_release_7(service) {
+                let command = DiscardParts(file.name, file.discard_count);
+                let discard = service.propose_command(file.partition.cell, command);
+                discard.await.map_err(Error::into_unknown_outcome)?;
+            }
+            let detail = "the parts have another hash than sha256, and must be sent again";
+            return Err(create_content_error("sha256", detail.into()));
         }
+        let mut copies = result?;
         let other_copies = replies.for_each(|(member, reply)| {
             copies.extend((reply == Some(StoreResult::Stored)).then_some(member));
             std::future::ready(())
@@ -172,6 +182,36 @@ impl OpenUpload {
             is_under_replicated: copies.len() < placement.list_members().count(),
             now: service.host.get_time().wall,
         })
+    }
+
+    /// Returns the members that have synced the file, once they are enough.
+    async fn wait_for_copies(
+        &self,
+        service: &Service,
+        replies: &mut (impl Stream<Item = (SatelliteId, Option<StoreResult>)> + Unpin),
+        has_wrong_hash: &mut bool,
+    ) -> Result<Vec<SatelliteId>, Error> {
+        let (mut copies, mut error, mut refusal_count) = (Vec::new(), create_quorum_error(), 0);
+        while !is_quorum(service, self.placement, &copies)
+            || copies.iter().filter(|&&member| Some(member) != self.leaving_holder).count() < 2
+        {
+            let reply = if refusal_count < 2 { replies.next().await } else { None };
+            let Some((member, reply)) = reply else { return Err(error) };
+            match reply {
+                None => {}
+                Some(StoreResult::Stored) => copies.push(member),
+                Some(StoreResult::Deleted) => return Err(create_not_found_error()),
+                Some(StoreResult::Incomplete(index)) => {
+                    error = create_missing_part_error(index * BLOCK_BYTES);
+                    refusal_count += 1;
+                }
+                Some(StoreResult::WrongHash) => {
+                    *has_wrong_hash = true;
+                    refusal_count += 1;
+                }
+            }
+        }
+        Ok(copies)
     }
 }
 

@@ -7,6 +7,7 @@ mod inspections;
 mod lost_records;
 mod media;
 mod reconciliation;
+mod upload_parts;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
