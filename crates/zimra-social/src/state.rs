@@ -90,7 +90,7 @@ pub struct CellState {
     /// What messages and reports do to files.
     pub file_effects: crate::file_effects::FileEffects,
     /// How often each incomplete upload has discarded its parts, if it has.
-    pub(crate) discard_counts: Table<zimra_protocol::MediaName, u32>,
+    pub discard_counts: Table<zimra_protocol::MediaName, u32>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
