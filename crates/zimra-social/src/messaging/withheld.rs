@@ -195,29 +195,17 @@ pub(crate) fn migrate_blocks(state: &mut CellState, effects: &mut Effects) {
     }
 }
 
-/// Corrects what the rules before [`Rules::V0_7`] left: the withheld messages of rows that were evicted
-/// during a change of blocks, and rows whose content became withheld without a change for `since`.
+/// Removes the withheld messages that the rules before [`Rules::V0_7`] left to rows that were evicted
+/// during a change of blocks: those that are still evicted, and those of accounts without a block.
 pub(super) fn repair_withheld_rows(state: &mut CellState, effects: &mut Effects) {
-    let rows = BTreeSet::from_iter(state.messaging.inboxes.withheld.blocks.iter().map(|it| it.0.0));
-    for (index, key) in rows {
+    let inboxes = &mut state.messaging.inboxes;
+    for (index, key) in BTreeSet::from_iter(inboxes.withheld.blocks.iter().map(|it| it.0.0)) {
         let owner = AccountKey { cell: state.cell, index };
-        check_row(state, owner, key.to_conversation(owner));
-        state.messaging.inboxes.mark_row_changed(owner, key.to_conversation(owner), effects);
-    }
-    for index in Vec::from_iter(state.accounts.list_indexes()) {
-        let (owner, blocks) = (AccountKey { cell: state.cell, index }, &state.publishing.blocks);
-        if blocks.list_withheld_senders(index).next().is_none() {
-            continue;
-        }
-        let inboxes = &state.messaging.inboxes;
-        let groups = inboxes.list_conversations(owner).filter(|&group| {
-            let row = inboxes.get_row(owner, group).filter(|it| it.key.get_peer().is_none());
-            row.is_some_and(|it| {
-                may_show_sender(state, owner, it, |it| blocks.is_withheld(index, it))
-            })
-        });
-        for group in Vec::from_iter(groups) {
-            state.messaging.inboxes.mark_row_changed(owner, group, effects);
+        if inboxes.get_row(owner, key.to_conversation(owner)).is_none()
+            || state.publishing.blocks.list_withheld_senders(index).next().is_none()
+        {
+            inboxes.withheld.remove_row((index, key));
+            inboxes.mark_row_changed(owner, key.to_conversation(owner), effects);
         }
     }
 }
