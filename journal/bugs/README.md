@@ -173,6 +173,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A block dropped the notifications of other accounts' likes](block-dropped-other-notifications.md)
 - [One crash made a post's counts disappear](crash-hid-counts.md)
 - [A deleted account's likes left the counts late](deleted-likes-left-late.md)
+- [A reply that a reader had seen deleted returned](deleted-reply-returned.md)
+- [An account's deletion made its removed likes count again](deletion-restored-removed-likes.md)
 - [A failover skipped a round of notifications](failover-skipped-a-round.md)
 - [A failed expansion made live posts look deleted](failed-expansion-looked-deleted.md)
 - [A feed showed an earlier name than a post by id](feed-showed-an-earlier-name.md)

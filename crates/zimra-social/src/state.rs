@@ -91,6 +91,8 @@ pub struct CellState {
     pub file_effects: crate::file_effects::FileEffects,
     /// How often each incomplete upload has discarded its parts, if it has.
     pub discard_counts: Table<zimra_protocol::MediaName, u32>,
+    /// By the index of a deleted account, the retracted removals whose earlier additions are not retracted yet.
+    pub unmatched_removals: Table<(u32, Option<engagement::CountKey>), u32>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -190,6 +192,7 @@ checkpoint_fields!(CellState {
     push.last_revision,
     file_effects,
     discard_counts,
+    unmatched_removals,
 });
 
 impl CellState {
@@ -229,6 +232,7 @@ impl CellState {
             edit_windows: Default::default(),
             open_expiry_ranges: Table::default(),
             omitted_notifications: Table::default(),
+            unmatched_removals: Table::default(),
         }
     }
 

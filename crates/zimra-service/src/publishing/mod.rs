@@ -70,7 +70,7 @@ use readers::ActiveReaders;
 use recent_posts::Confirmations;
 use relations::{BlockChange, FollowChange, PrepareFollow, PreparedFollow, ReadHead};
 pub(crate) use relations::{list_blocks, list_following};
-use replies::{ReadReplyLinks, ReplyLinks};
+use replies::{ReadAllReplyLinks, ReadReplyLinks, RemovedLinks, ReplyLinks};
 use reply_removal::ReadPostTime;
 use shown_counts::FetchScope;
 pub(crate) use shown_counts::mark_cached_posts;
@@ -217,7 +217,7 @@ define_cell_calls! {
             followers::list_cell_followers(service, cell, call, zimra_social::Rules::V0_6),
         ReadHead -> AuthorHead = lists::read_head(service, call.0),
         ReadPostPage -> PostPage = lists::read_post_page(service, call).await,
-        ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await,
+        ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await.map(|it| it.0),
         CommitNotice -> () = notices::commit_notice(service, cell, call).await,
         CommitHeads -> () = fetch::commit_local_heads(service, call).await,
         StorePost -> Response = posts::store_post(service, call).await,
@@ -228,6 +228,7 @@ define_cell_calls! {
         ShowCounts -> Vec<PostCounts> = shown_counts::show_counts(service, cell, call).await,
         ListRankedFollowers -> Vec<(u64, AccountKey)> =
             followers::list_cell_followers(service, cell, &call.0, zimra_social::Rules::V0_7),
+        ReadAllReplyLinks -> (ReplyLinks, RemovedLinks) = replies::read_reply_links(service, &call.0).await,
     }
 }
 

@@ -66,6 +66,11 @@ impl Confirmations {
         }
     }
 
+    /// Returns whether a reader of `cell` may get `post` without a further fetch, now or once one has ended.
+    pub(super) fn contains_post(&self, cell: CellId, post: PostKey) -> bool {
+        self.0.borrow().contains_key(&(cell, post))
+    }
+
     /// Another holder may show later revisions before the lease returns.
     pub(super) fn remove_cell(&self, cell: CellId) {
         self.0.borrow_mut().retain(|key, _| key.0 != cell);

@@ -2,19 +2,25 @@
 //!
 //! Deleted replies and those of blocked accounts are skipped, and a page ends before a reply whose
 //! cell is unreachable. A page that is still short after `MAX_SCAN_ROUNDS` reads has a cursor too.
+//!
+//! A page that omits a deleted reply reveals the deletion. So it fetches a reply without a link too, if a cache could
+//! still show that to the reader: the fetch commits its author's head.
+
+use std::collections::BTreeSet;
 
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Page, PageQuery, Post};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode, PostKey};
+use zimra_social::Rules;
 use zimra_social::publishing::{ReplyLink, list_removed_replies};
 use zimra_social::streams::StreamKey;
 
 use super::fetch::{commit_heads, fetch_posts, list_heads};
 use super::lists::{MAX_SCAN_ROUNDS, compute_round_length};
 use super::shown_counts::CountsRead;
-use super::{notices, posts};
+use super::{is_follow_pending, notices, posts};
 use crate::Service;
 use crate::block_filter::{BlockPair, FindBlocks};
 use crate::reachability::PageRead;
@@ -61,10 +67,17 @@ pub struct ReplyLinks {
     recovery_count: u8,
 }
 
+/// Like [`ReadReplyLinks`], with the replies whose links are removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadAllReplyLinks(pub(super) ReadReplyLinks);
+
+/// Each reply with the index of its link in the [`ReplyLinks`].
+pub(super) type RemovedLinks = Vec<(u32, PostKey)>;
+
 pub(super) async fn read_reply_links(
     service: &Service,
     &ReadReplyLinks { reader, parent, start, count }: &ReadReplyLinks,
-) -> Result<ReplyLinks, Error> {
+) -> Result<(ReplyLinks, RemovedLinks), Error> {
     let recovery_count =
         service.host.read_cell(parent.author.cell)?.streams.gaps.count_recoveries();
     if start.is_some_and(|start| start.recovery_count != recovery_count) {
@@ -77,11 +90,42 @@ pub(super) async fn read_reply_links(
     // A link that leaves the queue before the read is a tombstone.
     let removed = list_removed_replies(&*service.host.read_cell(parent.author.cell)?, parent);
     let records = service.read_records(StreamKey::Replies(parent), sequences).await?;
-    let replies = records.iter().map(|(_, record)| ReplyLink::decode_reply(record));
-    let replies = Vec::from_iter(replies.map(|reply| reply.filter(|it| !removed.contains(it))));
+    let (mut replies, mut removed_links) = (Vec::new(), Vec::new());
+    for (index, (_, record)) in (0..).zip(&records) {
+        let mut reply = ReplyLink::decode_reply(record);
+        let removed_reply =
+            reply.take_if(|it| record.get_payload().is_none() || removed.contains(it));
+        removed_links.extend(removed_reply.map(|it| (index, it)));
+        replies.push(reply);
+    }
     // Nobody sees the replies of an account that the post's author blocks.
     let replies = omit_blocked(service, parent.author, replies, |it| it.is_blocking).await?;
-    Ok(ReplyLinks { replies, total_count, recovery_count })
+    Ok((ReplyLinks { replies, total_count, recovery_count }, removed_links))
+}
+
+/// Returns the links whose replies a page fetches, and those of the replies that it omits nevertheless.
+async fn read_page_links(
+    service: &Service,
+    call: ReadReplyLinks,
+) -> Result<(ReplyLinks, BTreeSet<PostKey>), Error> {
+    let (reader, cell) = (call.reader, call.parent.author.cell);
+    let (mut links, mut removed_links) = match service.get_cluster_rules() >= Rules::V0_7 {
+        true => service.call_cell(cell, ReadAllReplyLinks(call)).await?,
+        false => (service.call_cell(cell, call).await?, Vec::new()),
+    };
+    if !removed_links.is_empty() {
+        let publishing = &service.host.read_cell(reader.cell)?.publishing;
+        removed_links.retain(|&(_, reply)| {
+            service.publishing.confirmations.contains_post(reader.cell, reply)
+                || publishing.is_following(reader, reply.author)
+                || is_follow_pending(service, reader, reply.author)
+        });
+    }
+    for &(index, reply) in &removed_links {
+        *links.replies.get_mut(index as usize).ok_or(ErrorCode::Internal)? = Some(reply);
+    }
+    links.replies = omit_blocked(service, reader, links.replies, BlockPair::has_block).await?;
+    Ok((links, removed_links.into_iter().map(|(_, reply)| reply).collect()))
 }
 
 /// Replaces with `None` each of `replies` for whose author's blocks with `account` `is_omitted` holds.
@@ -143,24 +187,21 @@ async fn scan_replies(
     mut start: Option<Position>,
     limit: usize,
 ) -> Result<(Vec<Encoded<Post>>, Option<Position>), Error> {
-    let (mut items, mut links) = (Vec::new(), ReplyLinks::default());
+    let (mut items, mut links, mut removed) = (Vec::new(), ReplyLinks::default(), BTreeSet::new());
     let mut skipped_count = start.map_or(0, |start| start.skipped_count);
     for round in 0..MAX_SCAN_ROUNDS {
         if links.replies.is_empty() {
             // Links are small, so one read also covers the next round.
             let count = compute_round_length(limit, round + 1);
             let call = ReadReplyLinks { reader, parent, start, count };
-            links = service.call_cell(parent.author.cell, call).await?;
-            links.replies =
-                omit_blocked(service, reader, links.replies, BlockPair::has_block).await?;
+            (links, removed) = read_page_links(service, call).await?;
         }
         let keys = links.replies.iter().take(compute_round_length(limit, round) as usize);
 
         let bodies = fetch_replies(service, reader, items.len(), keys.copied()).await?;
-        links.replies.drain(..bodies.len());
-        for body in bodies {
+        for (key, body) in links.replies.drain(..bodies.len()).zip(bodies) {
             if items.len() < limit {
-                items.extend(body);
+                items.extend(body.filter(|_| key.is_some_and(|it| !removed.contains(&it))));
                 skipped_count += 1;
             }
         }

@@ -10,7 +10,7 @@ use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, PostKey, Time
 use super::{Activity, Subject, mentions, record_activity, start_task};
 use crate::publishing::{Effect, PostContent, ReplyLink, Topic, publish_topic};
 use crate::streams::{Body, Record, StreamKey};
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Rules};
 
 /// One of the counts of a post.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub enum CountKind {
     Reposts,
     Replies,
 }
+
+/// Names one count of one post. In a table's key, `None` is the start of a range.
+pub(crate) type CountKey = (PostKey, CountKind);
 
 /// The payload of a record in a [`StreamKey::Contributions`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -259,7 +262,32 @@ pub(super) fn retract_contributions(
     for (sequence, contribution) in records.into_iter().rev() {
         let Some(contribution) = contribution else { continue };
         state.streams.delete_record(stream, sequence);
-        let count_change = if contribution.is_added { -1 } else { 1 };
-        contribution.publish_change(state, author, count_change, effects);
+        if state.clock.get_rules() < Rules::V0_7 || !match_removal(state, index, contribution) {
+            let count_change = if contribution.is_added { -1 } else { 1 };
+            contribution.publish_change(state, author, count_change, effects);
+        }
     }
+    if first == 1 {
+        // These remain if the archive has lost their additions.
+        let keys = state.unmatched_removals.range((index, None)..(index + 1, None));
+        for key in Vec::from_iter(keys.map(|(&key, _)| key)) {
+            state.unmatched_removals.remove(&key);
+        }
+    }
+}
+
+/// Returns whether `contribution` is a removal or the addition that one has undone. Retracting those one
+/// after the other would raise their count meanwhile. The log has no removal of a reply.
+fn match_removal(state: &mut CellState, index: u32, contribution: Contribution) -> bool {
+    let (key, removals) =
+        ((index, Some((contribution.post, contribution.kind))), &mut state.unmatched_removals);
+    if !contribution.is_added {
+        *removals.get_or_default(key) += 1;
+        return true;
+    }
+    let removal_count = removals.remove(&key).unwrap_or(0);
+    if removal_count > 1 {
+        removals.insert(key, removal_count - 1);
+    }
+    removal_count > 0
 }

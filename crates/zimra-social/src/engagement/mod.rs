@@ -23,7 +23,7 @@ pub use activity::{ActivityBatch, MAX_BATCH_ROW_COUNT};
 pub use contributions::{
     Contribution, CountKind, RetractContributions, SetLiked, build_like_record, find_recent_like,
 };
-pub(crate) use contributions::{record_post, record_post_deletion, start_retraction};
+pub(crate) use contributions::{CountKey, record_post, record_post_deletion, start_retraction};
 pub use counts::{
     ChangedVersions, CompleteCounts, PublishCounts, StoredCounts, build_counts_record, find_counts,
     get_partial_counts,

@@ -111,9 +111,13 @@ impl ReplyLink {
         }
     }
 
-    /// Returns the reply that a result of [`Self::to_record`] refers to.
+    /// Returns the reply that a result of [`Self::to_record`] refers to, even if that is a tombstone now.
     pub fn decode_reply(record: &Record) -> Option<PostKey> {
-        let sequence = codec::decode(record.get_payload()?).ok()?;
+        let sequence = match (record.get_payload(), &record.idempotency_key) {
+            (Some(payload), _) => codec::decode(payload).ok()?,
+            (None, Some(IdempotencyKey::TimeOrdered(key))) => u128::from_be_bytes(*key) as u32,
+            (None, _) => return None,
+        };
         Some(PostKey { author: record.sender, sequence })
     }
 }

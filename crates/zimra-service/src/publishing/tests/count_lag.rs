@@ -2,8 +2,11 @@
 
 use zimra_social::streams::StreamKey;
 
-use super::engagement::{get_counts, get_texts, list_counts, set_liked, wait_for_tail};
+use super::engagement::{
+    create_repost, get_counts, get_texts, list_counts, set_liked, wait_for_tail,
+};
 use super::*;
+use crate::testing::user::PASSWORD;
 
 /// Returns the likes of the posts in a page, oldest first.
 fn list_feed_likes(user: TestUser, limit: u32) -> Vec<u32> {
@@ -169,4 +172,25 @@ fn search_whose_calls_are_lost_is_repeated_within_the_read() {
     let read = futures::future::join(cluster.send_request(&request), end_outage);
     let Ok(Response::Post(post, _)) = cluster.block_on(read).0 else { panic!("expected a post") };
     assert_eq!(list_counts(&post), [1, 0, 0]);
+}
+
+#[test]
+fn deletion_of_an_account_never_counts_its_removed_likes_and_reposts() {
+    let cluster = TestCluster::new();
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    let [post_id, other_id] = ["post", "other"].map(|text| create_post(alice, text));
+    set_liked(carol, post_id, true).unwrap();
+    set_liked(bob, post_id, true).unwrap();
+    let repost_id = create_repost(bob, post_id, "").unwrap().post_id;
+    // The additions and their removals are in different steps.
+    (0..201).for_each(|index| set_liked(bob, other_id, index % 2 == 0).unwrap());
+    delete_post(bob, repost_id).unwrap();
+    set_liked(bob, post_id, false).unwrap();
+    wait_for_delivery(&cluster);
+    bob.delete_account(PASSWORD).unwrap();
+    for _ in 0..100 {
+        cluster.advance_time(Duration::from_millis(50));
+        assert_eq!(get_counts(alice, post_id), [1, 0, 0]);
+    }
+    assert_eq!(get_counts(alice, other_id), [0, 0, 0]);
 }

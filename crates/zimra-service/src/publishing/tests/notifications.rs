@@ -122,6 +122,7 @@ fn removed_reply_leaves_the_notifications_at_any_age() {
     let check_page = || {
         assert_eq!(describe_notifications(alice), ["Reply carol 1"]);
         assert_eq!(load_notifications(alice).unread_count, 1);
+        assert_eq!(load_replies(alice, post_id), ["reply"]);
     };
     check_page();
     wait_for_tail(alice, StreamKey::Replies(PostKey { author: alice.key, sequence: 1 }));
@@ -138,4 +139,19 @@ fn at_sign_within_a_word_of_any_script_mentions_nobody() {
     wait_for_delivery(&cluster);
     let texts = load_notifications(bob).items.into_iter().rev().map(|it| it.post.unwrap().text);
     assert_eq!(Vec::from_iter(texts), mentions);
+}
+
+#[test]
+fn reply_that_its_list_has_omitted_as_deleted_returns_on_no_path() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let post_id = create_post(alice, "post");
+    let reply_id = create_reply(bob, "reply", Some(post_id)).unwrap();
+    wait_for_delivery(&cluster);
+    assert_eq!(describe_notifications(alice), ["Reply bob 1"]);
+    delete_post(bob, reply_id).unwrap();
+    cluster.advance_time(Duration::from_secs(2));
+    assert_eq!(load_replies(alice, post_id), [""; 0]);
+    assert_eq!(get_texts(alice, &[reply_id]), [""; 0]);
+    assert_eq!(describe_notifications(alice), [""; 0]);
 }
