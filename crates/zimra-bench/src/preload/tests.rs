@@ -109,7 +109,10 @@ fn read_cells(cluster: &Cluster) -> BTreeMap<CellId, CellState> {
 
 /// Returns the checkpoint of `state`, after commands have overwritten whatever depends on a clock.
 fn encode_without_times(mut state: CellState) -> Vec<u8> {
-    state.execute_command(AdvanceClock(Timestamp(0) + Duration::from_hours(1)).into());
+    // The first advance dates the edit window of the import, unless a holder has. The second ends it.
+    for hours in [1, 2] {
+        state.execute_command(AdvanceClock(Timestamp(0) + Duration::from_hours(hours)).into());
+    }
     for partition in Vec::from_iter(state.streams.list_partitions().map(|(number, _)| number)) {
         let manifest = state.streams.start_plan(partition, FUTURE_TIME).manifest;
         let version = manifest.version;

@@ -82,7 +82,7 @@ fn build_report(scenario: &str, sends: &[(u64, u64, Option<ErrorCode>)]) -> Repo
     let files = plan.get_files(0);
     std::fs::write(files.samples, Vec::from_iter(samples)).unwrap();
     std::fs::write(files.terminal_moves, []).unwrap();
-    std::fs::write(files.cpu_time, []).unwrap();
+    std::fs::write(files.cpu_time, codec::encode(&Duration::ZERO)).unwrap();
     let mut satellites = create_logs(cell);
     for (log, steal_time_s) in satellites.values_mut().zip([150, 600, 600]) {
         log.totals.insert("host_steal_time_us_total".into(), steal_time_s * 1_000_000);
