@@ -183,6 +183,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Feed loads were shed while their batch was unused](feed-loads-shed-despite-quota.md)
 - [A follow counted deleted posts among its 20](follow-counted-deleted-posts.md)
 - [After a follow, a feed kept a post's old counts](follow-kept-old-counts.md)
+- [Twenty follows pushed newer posts out of a feed](follows-displaced-newer-posts.md)
 - [After many changes, a new holder kept old counts](handoff-revived-old-counts.md)
 - [The last posts of a hidden account stayed readable](hidden-posts-stayed-cached.md)
 - [A late acknowledgement showed a deleted post again](late-acknowledgement-showed-a-deleted-post.md)
@@ -200,6 +201,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [One removal in 500 million was not reported](removal-digest-collided.md)
 - [A removed reply stayed in the notifications](removed-reply-stayed-in-notifications.md)
 - [`removed_post_ids` missed the entries that a second follow replaced](replaced-entries-were-not-reported.md)
+- [An author who kept replacing a post stalled feed loads](replaced-posts-stalled-feed-loads.md)
+- [A repost of a deleted post stayed as an empty post](repost-outlived-its-original.md)
 - [A sparse feed lacked live posts, and had others that it never held](sparse-feed-had-wrong-posts.md)
 - [A thread did not show its post while a reply was unreachable](thread-waited-for-its-replies.md)
 

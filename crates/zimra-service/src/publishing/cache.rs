@@ -24,6 +24,7 @@ use zimra_social::{CellState, prefetch_value};
 
 use super::cache_budget::CacheBudget;
 use super::cache_coverage::{Coverage, Epochs};
+use super::orphaned_reposts::decode_textless_repost;
 use super::page_bodies::{PageBodies, SealedSegments, Span};
 use super::shown_counts::get_creation_time_s;
 use crate::post_bodies::Bodies;
@@ -43,6 +44,8 @@ struct Location {
     segment_number: u32,
     offset_bytes: u32,
     length_bytes: u16,
+    /// Whether the body is a repost without a text, whose original every read must check.
+    needs_original: bool,
     /// The satellite that was last sent the body, and the low bits of the tick at that time.
     last_export: Option<(SatelliteId, u16)>,
     /// The `version` of the body's counts, or 0.
@@ -175,7 +178,8 @@ impl PostCache {
         versions.iter().all(|&version| self.find_shown_counts(version, state).is_some())
     }
 
-    /// Returns the posts of `versions`, or `None` if any is missing or has other counts than the cell of `state`.
+    /// Returns the posts of `versions`, or `None` if any is missing, is a repost without a text, or has
+    /// other counts than the cell of `state`.
     pub(super) fn get_page(
         &mut self,
         versions: &[PostVersion],
@@ -186,8 +190,9 @@ impl PostCache {
         let (shown, epoch) = (&state.shown_counts, self.coverage.epoch);
         let minimum = self.coverage.get_minimum(state.cell);
         for &version in versions {
-            let location =
-                *self.find_location(version).filter(|it| it.is_covered(minimum, state))?;
+            let location = *self
+                .find_location(version)
+                .filter(|it| !it.needs_original && it.is_covered(minimum, state))?;
             let get_created_at_s = || match location.created_at_s {
                 0 => self.find_creation_time_s(version.post).unwrap_or(0),
                 time_s => time_s,
@@ -353,6 +358,7 @@ impl PostCache {
             segment_number: self.first_segment_number.wrapping_add(index as u32),
             offset_bytes: self.open_bytes.len() as u32,
             length_bytes,
+            needs_original: decode_textless_repost(body).is_some(),
             last_export: None,
             counts_version: PostCounts::from_body(body).map_or(0, |(_, it)| it.version),
             created_at_s: 0,

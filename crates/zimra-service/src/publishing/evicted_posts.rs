@@ -7,9 +7,9 @@
 //! can move its post behind the cursor. The cursor expires at the first such eviction.
 //!
 //! Any number of them may be deleted, so a page reads at most one block of `BLOCK_LENGTH`. If that has
-//! too few live posts, the cursor of its last page names the next block.
+//! too few live posts, the cursor of its last page names the next block. After many follows, the posts are
+//! instead the newest of all, in a single block.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
@@ -24,16 +24,14 @@ use super::feed::LoadedPage;
 use super::feed_page::SelectedPage;
 use super::fetch::{commit_heads, fetch_versions, list_heads};
 use super::lists::MAX_SCAN_ROUNDS;
-use super::shown_counts::CountsRead;
+use super::newest_evicted_posts::{LivePost, read_newest_posts, sort_posts};
+use super::shown_counts::{CountsRead, FetchScope};
 use crate::Service;
 
 const SINCE_BITS: u32 = 18;
-const BLOCK_LENGTH: usize = MAX_SCAN_ROUNDS as usize * MAX_FEED_ENTRIES;
+pub(super) const BLOCK_LENGTH: usize = MAX_SCAN_ROUNDS as usize * MAX_FEED_ENTRIES;
 /// The highest slot that a cursor can hold. No feed has as many sources.
 const BLOCK_SLOT: u16 = (u64::MAX >> (SINCE_BITS + u32::BITS)) as u16;
-
-/// A live post's source slot, version and body.
-type LivePost = (u16, PostVersion, Encoded<Post>);
 
 /// The content of a cursor among the evicted posts.
 #[derive(Clone, Copy)]
@@ -139,17 +137,20 @@ pub(super) async fn continue_page(
     }
     let block_index = match start.slot {
         BLOCK_SLOT => start.sequence as usize,
+        _ if evicted.is_caused_by_follows => 0,
         slot => {
             evicted.find_index(slot, start.sequence).ok_or_else(create_expired_error)?
                 / BLOCK_LENGTH
         }
     };
-    let block = evicted.list_posts().skip(block_index * BLOCK_LENGTH).take(BLOCK_LENGTH);
+    if evicted.is_caused_by_follows && (block_index > 0 || start.earlier_count > 0) {
+        return Err(create_expired_error());
+    }
     // The ring may have evicted entries of the page while that was loading.
     let items = &loaded.page.entries.items;
-    let (evicted_items, block): (Vec<_>, Vec<_>) =
-        block.partition(|(_, it)| items.iter().any(|item| item.post == it.post));
-    let evicted_items = evicted_items.into_iter().map(|(_, version)| (since, version));
+    let is_unseen = |(_, it): &(u16, PostVersion)| items.iter().all(|item| item.post != it.post);
+    let evicted_items = items.iter().filter(|it| evicted.contains_post(it.post));
+    let evicted_items = evicted_items.map(|&version| (since, version));
     let evictions = Vec::from_iter(evicted_items.chain(evicted.next_evictions.iter().copied()));
     let build_cursor = |position: EvictedPosition, last_boundary: Option<u64>| {
         let lifetime =
@@ -159,37 +160,45 @@ pub(super) async fn continue_page(
     // Every eviction moves the start of a block.
     let last_block_boundary = evictions.first().map(|&(boundary, _)| boundary);
     let max_count = evicted.max_post_count.saturating_sub(start.earlier_count.into());
-    let Some(live_posts) = read_live_posts(service, reader, block, max_count).await? else {
+    let counts_read = CountsRead::from_reader(service, reader)?;
+    let read = BodyRead { service, reader, scope: counts_read.get_fetch_scope() };
+    let live_posts = if evicted.is_caused_by_follows {
+        let sources = evicted.list_posts_by_source().into_iter().map(|it| it.filter(is_unseen));
+        read_newest_posts(read, sources.collect(), max_count).await?
+    } else {
+        let block = evicted.list_posts().skip(block_index * BLOCK_LENGTH).take(BLOCK_LENGTH);
+        read_first_posts(read, block.filter(is_unseen).collect(), max_count).await?
+    };
+    let Some(live_posts) = live_posts else {
         if loaded.bodies.is_empty() {
             return Err(Error::new(ErrorCode::Unavailable, "an author's cell is unreachable"));
         }
         loaded.page.evicted_cursor = Some(build_cursor(start, last_block_boundary));
         return Ok(());
     };
-    let has_next_block =
-        live_posts.len() < max_count && (block_index + 1) * BLOCK_LENGTH < evicted.count_posts();
+    let has_next_block = !evicted.is_caused_by_follows
+        && live_posts.len() < max_count
+        && (block_index + 1) * BLOCK_LENGTH < evicted.count_posts();
     let next_block = has_next_block.then(|| EvictedPosition {
         sequence: block_index as u32 + 1,
         earlier_count: start.earlier_count + live_posts.len() as u8,
         ..first
     });
-    let mut posts = Vec::new();
-    for (slot, version, body) in live_posts {
-        posts.push((decode_time(&body)?, (truncate_sequence(version.post.sequence), slot), body));
-    }
-    posts.sort_unstable_by_key(|&(created_at, id, _)| Reverse((created_at, id)));
+    let get_id = |it: &LivePost| (truncate_sequence(it.sequence), it.slot);
     let start_index = match start.slot {
         BLOCK_SLOT => Some(0),
-        slot => posts.iter().position(|&(_, id, _)| id == (start.sequence, slot)),
+        slot => live_posts.iter().position(|it| get_id(it) == (start.sequence, slot)),
     };
-    let mut posts = posts.into_iter().skip(start_index.ok_or_else(create_expired_error)?);
-    let free_count = limit.saturating_sub(loaded.bodies.len());
-    loaded.bodies.extend(posts.by_ref().take(free_count).map(|(.., body)| body));
+    let mut posts = live_posts.into_iter().skip(start_index.ok_or_else(create_expired_error)?);
+    let ring_count = loaded.bodies.len();
+    loaded.bodies.extend(posts.by_ref().take(limit.saturating_sub(ring_count)).map(|it| it.body));
+    counts_read.commit_counts(service, &mut loaded.bodies[ring_count..]).await?;
     loaded.page.evicted_cursor = match posts.next() {
-        Some((created_at, (sequence, slot), _)) => {
+        Some(post) => {
+            let (sequence, slot) = get_id(&post);
             let last_boundary = match block_index > 0 || has_next_block {
                 true => last_block_boundary,
-                false => find_older_eviction(service, reader, &evictions, created_at).await?,
+                false => find_older_eviction(read, &evictions, post.time).await?,
             };
             Some(build_cursor(EvictedPosition { slot, sequence, ..start }, last_boundary))
         }
@@ -200,12 +209,11 @@ pub(super) async fn continue_page(
 
 /// Returns the boundary of the first of `evictions` whose post may be no newer than `time`.
 async fn find_older_eviction(
-    service: &Service,
-    reader: AccountKey,
+    read: BodyRead<'_>,
     evictions: &[(u64, PostVersion)],
     time: Timestamp,
 ) -> Result<Option<u64>, Error> {
-    let Some(bodies) = read_bodies(service, reader, evictions).await? else {
+    let Some(bodies) = read.read_bodies(evictions).await? else {
         return Ok(evictions.first().map(|&(boundary, _)| boundary));
     };
     for (&(boundary, _), body) in evictions.iter().zip(bodies) {
@@ -222,10 +230,9 @@ fn decode_time(body: &Encoded<Post>) -> Result<Timestamp, Error> {
     Ok(body.decode().map_err(|_| ErrorCode::Internal)?.created_at)
 }
 
-/// Returns the first `max_count` live posts of `block`, or `None` if a cell is unreachable.
-async fn read_live_posts(
-    service: &Service,
-    reader: AccountKey,
+/// Returns the first `max_count` live posts of `block`, sorted, or `None` if a cell is unreachable.
+async fn read_first_posts(
+    read: BodyRead<'_>,
     block: Vec<(u16, PostVersion)>,
     max_count: usize,
 ) -> Result<Option<Vec<LivePost>>, Error> {
@@ -234,41 +241,64 @@ async fn read_live_posts(
     while posts.len() < max_count && !unread.is_empty() {
         let candidates;
         (candidates, unread) = unread.split_at(round_length.min(unread.len()));
-        let Some(bodies) = read_bodies(service, reader, candidates).await? else { return Ok(None) };
-        let bodies = candidates.iter().zip(bodies);
-        posts.extend(bodies.filter_map(|(&(slot, version), body)| Some((slot, version, body?))));
+        let Some(live_posts) = read.read_live_posts(candidates).await? else { return Ok(None) };
+        posts.extend(live_posts);
         round_length = MAX_FEED_ENTRIES;
     }
     posts.truncate(max_count);
+    sort_posts(&mut posts);
     Ok(Some(posts))
 }
 
-/// Returns the body of each candidate that is not deleted, or `None` if a cell is unreachable.
-async fn read_bodies<T>(
-    service: &Service,
+/// Reads posts for `reader`, and leaves the commit of their counts to the [`CountsRead`] of `scope`.
+#[derive(Clone, Copy)]
+pub(super) struct BodyRead<'a> {
+    service: &'a Service,
     reader: AccountKey,
-    candidates: &[(T, PostVersion)],
-) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
-    let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
-    let counts_read = {
-        let state = service.host.read_cell(reader.cell)?;
-        for (index, &(_, version)) in candidates.iter().enumerate() {
-            bodies.push(service.publishing.cache.borrow_mut().get_shown_post(version, &state));
-            if bodies[index].is_none() {
-                misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
+    scope: FetchScope,
+}
+
+impl BodyRead<'_> {
+    /// Returns the `candidates` that are not deleted, in order, or `None` if a cell is unreachable.
+    pub(super) async fn read_live_posts(
+        self,
+        candidates: &[(u16, PostVersion)],
+    ) -> Result<Option<Vec<LivePost>>, Error> {
+        let Some(bodies) = self.read_bodies(candidates).await? else { return Ok(None) };
+        let live = candidates.iter().zip(bodies).filter_map(|(it, body)| Some((it, body?)));
+        live.map(|(&(slot, version), body)| {
+            let sequence = version.post.sequence;
+            Ok(Some(LivePost { time: decode_time(&body)?, sequence, slot, body }))
+        })
+        .collect()
+    }
+
+    /// Returns the body of each candidate that is not deleted, or `None` if a cell is unreachable.
+    async fn read_bodies<T>(
+        self,
+        candidates: &[(T, PostVersion)],
+    ) -> Result<Option<Vec<Option<Encoded<Post>>>>, Error> {
+        let Self { service, reader, scope } = self;
+        let (mut bodies, mut misses) = (Vec::new(), BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
+        {
+            let state = service.host.read_cell(reader.cell)?;
+            for (index, &(_, version)) in candidates.iter().enumerate() {
+                bodies.push(service.publishing.cache.borrow_mut().get_shown_post(version, &state));
+                if bodies[index].is_none() {
+                    misses.entry(version.post.author.cell).or_default().extend([(index, version)]);
+                }
             }
         }
-        CountsRead::new(reader.cell, &state.shown_counts)
-    };
-    let scope = counts_read.get_fetch_scope();
-    let fetches = misses.iter().map(|(&cell, (_, versions))| {
-        service.skip_if_unreachable(cell, fetch_versions(service, versions, scope))
-    });
-    let fetched: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
-    let Some(fetched) = fetched else { return Ok(None) };
-    commit_heads(service, reader, fetched.iter().flat_map(|it| list_heads(it))).await?;
-    let indexes = misses.into_values().flat_map(|(indexes, _)| indexes);
-    indexes.zip(fetched.into_iter().flatten()).for_each(|(index, post)| bodies[index] = post.body);
-    counts_read.commit_counts(service, bodies.iter_mut().flatten()).await?;
-    Ok(Some(bodies))
+        let fetches = misses.iter().map(|(&cell, (_, versions))| {
+            service.skip_if_unreachable(cell, fetch_versions(service, versions, scope))
+        });
+        let fetched: Option<Vec<_>> = try_join_all(fetches).await?.into_iter().collect();
+        let Some(fetched) = fetched else { return Ok(None) };
+        commit_heads(service, reader, fetched.iter().flat_map(|it| list_heads(it))).await?;
+        let indexes = misses.into_values().flat_map(|(indexes, _)| indexes);
+        indexes
+            .zip(fetched.into_iter().flatten())
+            .for_each(|(index, post)| bodies[index] = post.body);
+        Ok(Some(bodies))
+    }
 }

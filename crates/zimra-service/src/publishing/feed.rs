@@ -8,6 +8,7 @@ use zimra_protocol::{AccountKey, Error, WorkClass};
 use super::evicted_posts::{EvictedPosition, continue_page, is_continued};
 use super::feed_page::{SelectedPage, build_page, select_page};
 use super::fetch::{FetchedPost, commit_heads, fetch_versions, list_heads};
+use super::orphaned_reposts::omit_orphaned_reposts;
 use super::readers::{ACTIVITY_S, Activation};
 use super::shown_counts::{CountsRead, FetchScope};
 use super::{CachedPage, add_count, warming};
@@ -62,6 +63,7 @@ pub(super) async fn get_feed(
     if loaded.is_continued {
         continue_page(service, reader, evicted_start, check_limit(limit)?, &mut loaded).await?;
     }
+    omit_orphaned_reposts(service, reader, &mut loaded.bodies).await;
     let items = Encoded::from_items(loaded.bodies.iter().map(Encoded::as_bytes));
     Ok(Response::Feed(build_page(service, reader, loaded.page, items)))
 }
@@ -99,9 +101,9 @@ pub(super) struct LoadedPage {
     pub(super) is_continued: bool,
 }
 
-/// Selects a page and fetches its missing bodies, as work of `class`. A fetch that finds a deleted
-/// post hides it in the feed, and an unreachable post lowers `limit`. Either selects again, at most
-/// once for each entry.
+/// Selects a page and fetches its missing bodies, as work of `class`. An unreachable post lowers `limit`.
+/// A fetch that finds a deleted post hides it in the feed, and the page is selected once more. The head
+/// that hides it can append posts that are deleted in turn, so the second page omits those.
 async fn load_page(
     service: &Service,
     reader: AccountKey,
@@ -109,7 +111,7 @@ async fn load_page(
     mut limit: u32,
     class: WorkClass,
 ) -> Result<LoadedPage, Error> {
-    let (mut permit, mut previous_page) = (None, None);
+    let (mut permit, mut is_reselected) = (None, false);
     loop {
         let (is_continued, page, counts_read, cached) = {
             let state = service.host.read_cell(reader.cell)?;
@@ -139,12 +141,11 @@ async fn load_page(
         let mut fetched = fetched.into_iter();
         let bodies = cached.into_iter().filter_map(|body| body.or_else(|| fetched.next()?.body));
         let mut bodies = Vec::from_iter(bodies);
-        // No head hides a post that its author's cell lost in a forced recovery, so it is omitted.
-        if bodies.len() == page.entries.items.len() || previous_page.as_ref() == Some(&page) {
+        if bodies.len() == page.entries.items.len() || is_reselected {
             counts_read.commit_counts(service, &mut bodies).await?;
             return Ok(LoadedPage { page, bodies, has_missed: permit.is_some(), is_continued });
         }
-        previous_page = Some(page);
+        is_reselected = true;
     }
 }
 

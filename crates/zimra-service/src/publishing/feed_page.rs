@@ -13,7 +13,7 @@ use crate::validation::{check_limit, decrypt_cursor};
 const DIGEST_MARKER: u64 = 1 << 63;
 
 /// What a response has besides its posts' bodies.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub(super) struct SelectedPage {
     pub(super) entries: FeedPage,
     /// The cursor of the next page, if that is among the evicted posts.

@@ -14,6 +14,7 @@ use zimra_social::publishing::{AuthorHead, build_post_finder};
 use zimra_social::streams::{Record, StreamKey};
 
 use super::fetch::{commit_heads, fetch_posts};
+use super::orphaned_reposts::omit_orphaned_reposts;
 use super::shown_counts::CountsRead;
 use crate::Service;
 use crate::validation::{check_limit, decrypt_cursor};
@@ -63,6 +64,7 @@ pub(super) async fn list_posts(
         return Err(create_not_found_error());
     }
     counts_read.commit_counts(service, &mut items).await?;
+    omit_orphaned_reposts(service, reader, &mut items).await;
     let cursor =
         service.shared.cipher.encrypt_cursor(CursorKind::Posts, author, next_sequence.into());
     Ok(Page { items, next_cursor: (next_sequence > 0).then_some(cursor) })

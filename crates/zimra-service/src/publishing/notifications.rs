@@ -120,7 +120,9 @@ async fn check_row(
     let mut is_actor_unchecked = actor_count == 1 && summary.is_none();
     let (post, unchecked_cell) = match key.zip(post) {
         Some((_, RecentPost::Found(body))) => (body.decode().ok(), None),
-        Some((key, RecentPost::Missing)) => return Ok(Visibility::Omitted(key.author.cell)),
+        Some((key, RecentPost::Deleted | RecentPost::Hidden)) => {
+            return Ok(Visibility::Omitted(key.author.cell));
+        }
         Some((key, RecentPost::Unreachable)) => (None, Some(key.author.cell)),
         None => (None, None),
     };

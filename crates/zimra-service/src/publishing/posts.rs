@@ -16,6 +16,7 @@ use zimra_social::{Command, Outcome};
 
 use super::activity_limits::admit_post;
 use super::fetch::{commit_heads, encode_post, fetch_parent, fetch_posts, list_heads};
+use super::orphaned_reposts::omit_orphaned_reposts;
 use super::recent_posts::read_recent_posts;
 use super::shown_counts::CountsRead;
 use super::{cache_posts, notices, warming};
@@ -205,9 +206,10 @@ pub(super) async fn get_post(
     post: PostKey,
 ) -> Result<Encoded<Post>, Error> {
     let counts_read = CountsRead::from_reader(service, reader)?;
-    let mut body = read_visible_post(service, reader, post).await?;
-    counts_read.commit_counts(service, [&mut body]).await?;
-    Ok(body)
+    let mut bodies = vec![read_visible_post(service, reader, post).await?];
+    counts_read.commit_counts(service, &mut bodies).await?;
+    omit_orphaned_reposts(service, reader, &mut bodies).await;
+    bodies.pop().ok_or_else(create_not_found_error)
 }
 
 /// Reads a post whose counts `reader` will not see.
@@ -260,7 +262,7 @@ async fn delete_post(
     deletion.commit_deletion(command, (&attachments, None), propose).await
 }
 
-/// Asks the cell of its author to delete a post, for an operator.
+/// Asks the cell of its author to delete a post, for an operator or because its original is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeDownPost(pub(crate) PostKey);
 

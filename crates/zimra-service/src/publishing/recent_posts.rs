@@ -17,7 +17,8 @@ use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, MonotonicTime, PostId
 use zimra_social::messaging::get_peer_revision;
 use zimra_social::publishing::{FeedRange, PostVersion};
 
-use super::fetch::{FetchPosts, cache_fetched_posts, commit_heads, list_heads};
+use super::fetch::{FetchPosts, FetchedPost, cache_fetched_posts, commit_heads, list_heads};
+use super::orphaned_reposts::omit_orphaned_reposts;
 use super::shown_counts::CountsRead;
 use super::warming;
 use crate::Service;
@@ -30,8 +31,10 @@ const MAX_CONFIRMATION_COUNT: usize = 65_536;
 /// The result of reading one post.
 pub(super) enum RecentPost {
     Found(Encoded<Post>),
-    /// It is deleted or hidden, or does not exist.
-    Missing,
+    /// It is deleted, or does not exist.
+    Deleted,
+    /// Its author is suspended or deleted.
+    Hidden,
     Unreachable,
 }
 
@@ -40,7 +43,7 @@ impl RecentPost {
     pub(super) fn require_answer(self) -> Result<Option<Encoded<Post>>, Error> {
         match self {
             Self::Found(body) => Ok(Some(body)),
-            Self::Missing => Ok(None),
+            Self::Deleted | Self::Hidden => Ok(None),
             Self::Unreachable => {
                 Err(Error::new(ErrorCode::Unavailable, "the cell of the post is unreachable"))
             }
@@ -120,7 +123,7 @@ pub(super) async fn read_shown_posts(
     let mut posts = read_posts(service, reader, keys, true).await?;
     let bodies = posts.iter_mut().filter_map(|post| match post {
         RecentPost::Found(body) => Some(body),
-        RecentPost::Missing | RecentPost::Unreachable => None,
+        RecentPost::Deleted | RecentPost::Hidden | RecentPost::Unreachable => None,
     });
     counts_read.commit_counts(service, bodies).await?;
     Ok(posts)
@@ -175,7 +178,9 @@ async fn read_posts(
         Box::pin(commit_heads(service, reader, list_heads(&posts))).await?;
     }
     let mut fetched = fetched.into_iter().map(|post| match post {
-        Some(post) => post.body.map_or(RecentPost::Missing, RecentPost::Found),
+        Some(FetchedPost { body: Some(body), .. }) => RecentPost::Found(body),
+        Some(post) if post.head.is_hidden() => RecentPost::Hidden,
+        Some(_) => RecentPost::Deleted,
         None => RecentPost::Unreachable,
     });
     Ok(cached
@@ -203,7 +208,9 @@ pub(super) async fn get_posts(
     let posts = read_shown_posts(service, reader, &keys).await?.into_iter();
     let items = posts.filter_map(|post| match post {
         RecentPost::Found(body) => Some(body),
-        RecentPost::Missing | RecentPost::Unreachable => None,
+        RecentPost::Deleted | RecentPost::Hidden | RecentPost::Unreachable => None,
     });
-    Ok(Page { items: items.collect(), next_cursor: None })
+    let mut items = items.collect();
+    omit_orphaned_reposts(service, reader, &mut items).await;
+    Ok(Page { items, next_cursor: None })
 }

@@ -155,3 +155,45 @@ fn cursor_outlasts_the_evictions_that_move_no_post_behind_it() {
     create_post(bob, "evicts the old post");
     assert_eq!(load_page(bob, position, 20).err(), Some(ErrorCode::CursorExpired));
 }
+
+#[test]
+fn many_follows_displace_no_newer_post() {
+    // The friend's posts arrive after its follow, or with it.
+    for (follow_count, is_backfill) in [(20, false), (20, true), (200, false)] {
+        let cluster =
+            TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
+        let [friend, reader, _] = sign_up_users(&cluster);
+        let authors = Vec::from_iter((0..follow_count).map(|index| {
+            let author = TestUser::sign_up(&cluster, &format!("author_{index}"), LIMA);
+            create_posts(author, index * 20..(index + 1) * 20);
+            author
+        }));
+        set_following(reader, friend, !is_backfill).unwrap();
+        let newer = 10_000..if is_backfill { 10_020 } else { 10_060 };
+        create_posts(friend, newer.clone());
+        set_following(reader, friend, true).unwrap();
+        wait_for_delivery(&cluster);
+        authors.iter().for_each(|&author| set_following(reader, author, true).unwrap());
+        wait_for_delivery(&cluster);
+        let expected = (0..follow_count * 20).rev();
+        let expected = expected.clone().take(200).chain(newer.rev()).chain(expected.skip(200));
+        let texts = page_through_feed(reader, 20);
+        assert!(texts == format_numbers(expected.take(400)), "{follow_count} follows: {texts:?}");
+    }
+}
+
+#[test]
+fn evicted_posts_of_one_author_keep_their_order_after_a_clock_step() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    create_posts(bob, 0..3);
+    cluster.set_clock_offset_s(-5);
+    create_posts(bob, 3..6);
+    set_following(bob, alice, true).unwrap();
+    create_posts(alice, 1000..1205);
+    wait_for_delivery(&cluster);
+    set_following(bob, alice, false).unwrap();
+    for limit in [1, 20] {
+        assert_eq!(page_through_feed(bob, limit), format_numbers((0..6).rev()));
+    }
+}

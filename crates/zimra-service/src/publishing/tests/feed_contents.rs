@@ -1,5 +1,7 @@
 //! A feed has exactly the posts that its follows delivered, and never an older state than a profile.
 
+use futures::FutureExt;
+
 use super::*;
 
 #[test]
@@ -112,4 +114,47 @@ fn feed_omits_an_account_whose_profile_was_not_found() {
     });
     assert_eq!(profile, Err(ErrorCode::NotFound));
     assert_eq!(posts, [], "the feed has a post of the hidden account");
+}
+
+#[test]
+fn load_ends_while_an_author_keeps_replacing_its_latest_post() {
+    for interval_ms in [1, 7, 23, 50, 100] {
+        check_load_during_replacements(Duration::from_millis(interval_ms));
+    }
+}
+
+fn check_load_during_replacements(interval: Duration) {
+    let cluster = TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
+    let [alice, bob, carol] = sign_up_users(&cluster);
+    [alice, carol].into_iter().for_each(|author| set_following(bob, author, true).unwrap());
+    create_post(carol, "quiet");
+    let mut post_id = create_post(alice, "replaced");
+    wait_for_delivery(&cluster);
+    cluster.set_extra_delay(Duration::from_millis(150));
+    let service = cluster.get_access_service();
+    let replace_posts = async {
+        loop {
+            let request = alice.build_request(build_post("replaced", None));
+            let Ok(Response::Post(post, _)) = cluster.send_request(&request).await else { return };
+            let deletion = alice.build_request(PostRequest::DeletePost { post_id });
+            cluster.send_request(&deletion).await.unwrap();
+            post_id = post.decode().unwrap().post_id;
+            service.sleep_for(interval).await;
+        }
+    };
+    let load =
+        bob.build_request(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 20 });
+    let load_page = async {
+        service.sleep_for(Duration::from_secs(2)).await;
+        cluster.send_request(&load).await
+    };
+    let response = cluster.block_on(async {
+        futures::select_biased! {
+            response = load_page.fuse() => response,
+            () = replace_posts.fuse() => panic!("a post failed"),
+            () = service.sleep_for(Duration::from_secs(4)).fuse() => panic!("the load took over 2 s"),
+        }
+    });
+    let Ok(Response::Feed(page)) = response else { panic!("expected a feed, got {response:?}") };
+    assert_eq!(page.items.decode().unwrap().last().unwrap().text, "quiet");
 }

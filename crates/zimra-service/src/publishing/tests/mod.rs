@@ -9,6 +9,7 @@ mod feed_contents;
 mod feeds;
 mod model;
 mod notifications;
+mod orphaned_reposts;
 mod people;
 mod posts;
 mod reconciliation;

@@ -20,6 +20,8 @@ use crate::recovery::POST_NUMBER_BITS;
 pub struct EvictedPosts {
     /// The number of entries that make the feed sparse, and so of the posts that may continue the feed.
     pub max_post_count: usize,
+    /// Whether follows, and not hidden entries alone, make the feed sparse.
+    pub is_caused_by_follows: bool,
     /// The visible entries, oldest first, each with the last boundary at which the ring holds it.
     pub next_evictions: Vec<(u64, PostVersion)>,
     /// Each with its slot and a range that is not empty.
@@ -34,13 +36,29 @@ impl EvictedPosts {
 
     /// Lists the posts in order, each with its source's slot.
     pub fn list_posts(&self) -> impl Iterator<Item = (u16, PostVersion)> + use<> {
-        let mut turns = VecDeque::from(self.sources.clone());
+        let mut turns = VecDeque::from(self.list_posts_by_source());
         std::iter::from_fn(move || {
-            let (slot, source, mut sequences) = turns.pop_front()?;
-            let post = PostKey { author: source.author, sequence: sequences.next_back()? };
-            turns.extend((!sequences.is_empty()).then_some((slot, source, sequences)));
-            Some((slot, PostVersion { post, revision: source.revision }))
+            let mut posts = turns.pop_front()?;
+            let post = posts.next();
+            turns.extend((posts.len() > 0).then_some(posts));
+            post
         })
+    }
+
+    /// Lists each source's posts, newest first, each with the source's slot.
+    pub fn list_posts_by_source(
+        &self,
+    ) -> Vec<impl ExactSizeIterator<Item = (u16, PostVersion)> + use<>> {
+        Vec::from_iter(self.sources.iter().cloned().map(|(slot, source, sequences)| {
+            let Source { author, revision, .. } = source;
+            let posts = sequences.rev().map(move |sequence| PostKey { author, sequence });
+            posts.map(move |post| (slot, PostVersion { post, revision }))
+        }))
+    }
+
+    /// Returns whether `post` is one of the posts.
+    pub fn contains_post(&self, post: PostKey) -> bool {
+        self.sources.iter().any(|it| it.1.author == post.author && it.2.contains(&post.sequence))
     }
 
     /// Returns the index in [`Self::list_posts`] of the post of `slot` whose number has the same
@@ -94,10 +112,11 @@ impl Feed {
                     .then_some((boundary, PostVersion { post, revision: source.revision }))
             }));
         next_evictions.reverse();
+        let is_caused_by_follows = !self.is_sparse(&[]);
         let backfills =
-            if self.is_sparse(&[]) { &[] } else { histories.get_backfills(owner.index) };
+            if is_caused_by_follows { histories.get_backfills(owner.index) } else { &[] };
         let max_post_count = MAX_FEED_ENTRIES - self.count_arrivals(backfills);
-        EvictedPosts { max_post_count, next_evictions, sources }
+        EvictedPosts { max_post_count, is_caused_by_follows, next_evictions, sources }
     }
 
     /// Counts, by slot, the newest posts of each source that certainly have an entry.
