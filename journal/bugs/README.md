@@ -414,6 +414,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Upgrades
 
+- [A backup during an upgrade needed the new release](backup-needed-the-new-release.md)
 - [A password of 0.3.0 in a mixed Unicode form matched only as typed](mixed-form-password.md)
 - [A follow from before 0.5.0 has no start](old-follow-has-no-start.md)
 - [The repeat of an old read position stayed refused after a suspension](old-read-position-refused-after-a-suspension.md)

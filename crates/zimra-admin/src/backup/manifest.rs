@@ -104,7 +104,7 @@ impl Manifest {
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
         let json = serde_json::to_string_pretty(self)?;
         let checksum = format_checksum(xxh3_128(json.as_bytes()));
-        let content = format!("{SIGNATURE} {RELEASE} {checksum}\n{json}");
+        let content = format!("{SIGNATURE} {} {checksum}\n{json}", self.slots.get_release());
         write_atomically(&directory.join(MANIFEST_FILE_NAME), content.as_bytes())
     }
 
@@ -174,4 +174,24 @@ pub(super) fn delete_snapshot_files(cluster: &Cluster, directory: &Path) -> Resu
         fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn manifest_names_the_release_whose_formats_the_cluster_uses() {
+        let directory = tempfile::tempdir().unwrap();
+        for (slots, expected) in
+            [(SlotTable::default(), RELEASE - 1), (SlotTable::from_release(RELEASE), RELEASE)]
+        {
+            let (config, credentials, snapshots) = Default::default();
+            Manifest { backup_number: 1, config, credentials, slots, snapshots }
+                .save(directory.path())
+                .unwrap();
+            let content = fs::read(directory.path().join(MANIFEST_FILE_NAME)).unwrap();
+            assert_eq!(parse_content(&content).unwrap().0, expected);
+        }
+    }
 }

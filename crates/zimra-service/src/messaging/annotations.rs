@@ -67,7 +67,9 @@ impl<'a> WriteOperation<'a> for AnnotationWrite<'a> {
             }
             Annotation::Reaction(emoji) => Content::Reaction {
                 target_sequence,
-                emoji: emoji.map(normalize_emoji).transpose()?,
+                emoji: emoji
+                    .map(|it| normalize_emoji(it, caller.service.get_cluster_rules()))
+                    .transpose()?,
             },
         };
         let record = NewRecord::new(caller, encode_content(&content))?;
@@ -97,8 +99,10 @@ impl<'a> WriteOperation<'a> for AnnotationWrite<'a> {
 }
 
 /// Any symbol passes, so that new emoji work.
-fn normalize_emoji(emoji: &str) -> Result<String, Error> {
-    Error::check_length("emoji", emoji.trim(), EMOJI_BYTES)?;
+fn normalize_emoji(emoji: &str, rules: Rules) -> Result<String, Error> {
+    // A holder of 0.6.0 would refuse the repeat of a longer one.
+    let lengths = if rules < Rules::V0_7 { 1..=32 } else { EMOJI_BYTES };
+    Error::check_length("emoji", emoji.trim(), lengths)?;
     let emoji = normalize_name("emoji", emoji)?;
     if emoji.is_ascii() || emoji.contains(|it: char| it.is_whitespace() || it.is_ascii_alphabetic())
     {

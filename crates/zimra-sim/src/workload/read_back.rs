@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use zimra_history::{Call, Reply};
 use zimra_protocol::api::{
-    AccountRequest, ConversationRequest, ConversationState, Message, MessageRange, Operation,
-    PageQuery, Post, PostRequest, Profile, Response, SyncPosition,
+    AccountRequest, Conversation, ConversationRequest, ConversationState, Message, MessageRange,
+    Operation, PageQuery, Post, PostRequest, Profile, Response, SyncPosition,
 };
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountId, ConversationId};
@@ -29,6 +29,8 @@ struct AccountView {
     blocks: BTreeSet<AccountId>,
     posts: Vec<Post>,
     feed: Vec<Post>,
+    /// Each row with its history.
+    conversations: Vec<(Conversation, Vec<Message>)>,
 }
 
 /// A mismatch is recorded, and the reads continue. Only a read that fails ends those of its account.
@@ -77,6 +79,13 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
             ));
         }
     }
+    for session in sessions.iter().filter(|_| simulation.parameters.has_rich_actions) {
+        let reader = session.user.account_id;
+        for (row, history) in &views[&reader].conversations {
+            let records = collect_unblocked_records(&views, reader, row.conversation_id);
+            simulation.record_result(session.check_final_row(row, history, &records));
+        }
+    }
     let posts = Vec::from_iter(views.values().flat_map(|view| &view.posts));
     let results = join_all(sessions.iter().map(|session| session.check_engagement(&posts))).await;
     results.into_iter().for_each(|result| simulation.record_result(result));
@@ -84,6 +93,23 @@ pub(crate) async fn read_back(simulation: &Simulation) -> Result<(), String> {
     let results = join_all(feeds.map(|(it, feed)| it.wait_for_feed_counts(feed, &posts))).await;
     results.into_iter().for_each(|result| simulation.record_result(result));
     Ok(())
+}
+
+/// Returns the records of the senders that have no block with `reader`, as each has read its own.
+fn collect_unblocked_records<'a>(
+    views: &BTreeMap<AccountId, &'a AccountView>,
+    reader: AccountId,
+    conversation_id: ConversationId,
+) -> BTreeMap<u64, &'a Message> {
+    let senders = views
+        .iter()
+        .filter(|(id, it)| !it.blocks.contains(&reader) && !views[&reader].blocks.contains(id));
+    let records = senders.flat_map(|(&sender, &view)| {
+        let histories =
+            view.conversations.iter().filter(move |it| it.0.conversation_id == conversation_id);
+        histories.flat_map(|it| &it.1).filter(move |it| it.sender_id == sender)
+    });
+    records.map(|it| (it.sequence, it)).collect()
 }
 
 pub(super) fn check_equal<T: Debug + PartialEq>(
@@ -157,6 +183,7 @@ impl Session {
             let status = read_value!(self, request, Response::Push(status) => status);
             simulation.record_result(self.check_pushes(status, &rows));
         }
+        let mut conversations = Vec::new();
         for row in rows {
             let history = self.read_messages(row.conversation_id).await?;
             let last_sequence = history.last().map_or(0, |it| it.sequence);
@@ -165,9 +192,7 @@ impl Session {
                 row.last_sequence,
                 last_sequence,
             ));
-            if self.device.simulation.parameters.has_rich_actions {
-                simulation.record_result(self.check_final_row(&row, &history));
-            }
+            conversations.push((row, history));
         }
         let mut posts = Vec::new();
         let mut next_page = Some(FIRST_PAGE);
@@ -184,6 +209,7 @@ impl Session {
         simulation.record_result(check_equal("a search", found, Some(self.user.account_id)));
         let request = AccountRequest::GetProfile { account_id: None };
         Ok(AccountView {
+            conversations,
             profile: read_value!(self, request, Response::Profile(profile) => profile),
             following: self.read_accounts(PostRequest::ListFollowing { page: FIRST_PAGE }).await?,
             followers: self.read_accounts(PostRequest::ListFollowers { page: FIRST_PAGE }).await?,

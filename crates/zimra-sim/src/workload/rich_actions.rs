@@ -1,7 +1,6 @@
 //! Quotes, edits, reactions and shared positions, and what the final reads must show of them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use zimra_protocol::api::{
     AccountRequest, Conversation, ConversationKind, ConversationRequest, Message, MessageContent,
@@ -114,10 +113,12 @@ impl Session {
     }
 
     /// Compares `row` with the `history` of its conversation, and with what its peer has shared.
+    /// `unblocked_records` are those of the senders that have no block with this user, as each has read its own.
     pub(super) fn check_final_row(
         &self,
         row: &Conversation,
         history: &[Message],
+        unblocked_records: &BTreeMap<u64, &Message>,
     ) -> Result<(), String> {
         let account = self.user.account_id;
         let is_message = |it: &Message| matches!(it.content, MessageContent::Text(_));
@@ -130,17 +131,18 @@ impl Session {
         check_equal("unread_count", row.unread_count, unread.count() as u64)?;
 
         let mut expected = Vec::<Message>::new();
-        for record in history {
-            expected.iter_mut().for_each(|it| it.apply_annotation(record));
+        for (index, record) in history.iter().enumerate() {
+            // A member that has returned also sees the annotations of its absence.
+            let absence_start =
+                history[..index].last().map_or(record.sequence, |it| it.sequence + 1);
+            let absent = unblocked_records.range(absence_start..record.sequence).map(|(_, it)| *it);
+            for annotation in absent.chain([record]) {
+                expected.iter_mut().for_each(|it| it.apply_annotation(annotation));
+            }
             expected.push(remove_annotations(record.clone(), true));
         }
-        let departures = history
-            .windows(2)
-            .filter(|it| it[0].content == MessageContent::MemberRemoved { account });
-        let absences = Vec::from_iter(departures.map(|it| it[0].sequence + 1..it[1].sequence));
         for (message, expected) in history.iter().zip(&expected) {
-            let expected = merge_absent_annotations(expected, message, &absences);
-            check_equal("a message with its annotations", message, &expected)?;
+            check_equal("a message with its annotations", message, expected)?;
             if let MessageContent::Edit { target_sequence, ref text } = message.content {
                 let target = history.iter().find(|it| it.sequence == target_sequence);
                 if target.is_none() {
@@ -170,31 +172,6 @@ impl Session {
         let nearest = [0, 1].map(|index| positions[index].clamp(lowest[index], sent[index]));
         check_equal("the peer's positions", positions, nearest)
     }
-}
-
-/// Updates `expected`, which has the annotations that the reader's records explain, with what `actual`
-/// shows of later ones in the reader's `absences`.
-fn merge_absent_annotations(
-    expected: &Message,
-    actual: &Message,
-    absences: &[Range<u64>],
-) -> Message {
-    let is_absent = |sequence| absences.iter().any(|it| it.contains(&sequence));
-    let (mut message, actual) = (expected.clone(), actual.details.clone().unwrap_or_default());
-    let details = message.details.get_or_insert_default();
-    let edit_sequence = details.edit.as_ref().map_or(message.sequence, |it| it.sequence);
-    let absent_edit =
-        actual.edit.filter(|it| is_absent(it.sequence) && it.sequence > edit_sequence);
-    details.edit = absent_edit.or(details.edit.take());
-    // A later absence may have replaced or removed a reaction.
-    details.reactions.retain(|reaction| {
-        actual.reactions.contains(reaction)
-            || absences.iter().all(|it| it.is_empty() || it.start < reaction.sequence)
-    });
-    details.reactions.extend(actual.reactions.into_iter().filter(|it| is_absent(it.sequence)));
-    details.reactions.sort_by_key(|it| it.sequence);
-    message.details.take_if(|it| **it == Default::default());
-    message
 }
 
 /// Removes the reactions of `message`, and with `includes_edit` its edit.

@@ -435,10 +435,22 @@ pub struct Summary {
     pub shown_records: ShownRecords,
 }
 
-/// Returns the summary of `row`, if the cell of `state` has all of it.
-/// A tombstone that still counts as unread must be fetched, which excludes it. So must a live
-/// message whose latest edit is erased, because an earlier edit may take its position.
+/// Returns the summary that a list shows of `row`, if the cell of `state` has all of it. A live message
+/// whose latest edit is erased must be fetched, because an earlier edit may take its position.
 pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<Summary> {
+    find_stored_summary(state, reader, row).filter(|summary| {
+        !matches!(&summary.shown_records[..], [(_, message), (_, edit)]
+            if message.get_payload().is_some() && edit.get_payload().is_none())
+    })
+}
+
+/// Returns what the cell of `state` has of `row`. Commands read it, so only new [`Rules`] may change it.
+/// A tombstone that still counts as unread must be fetched, which excludes it.
+pub(super) fn find_stored_summary(
+    state: &CellState,
+    reader: AccountKey,
+    row: &Row,
+) -> Option<Summary> {
     let (conversation, sequence) = (row.key.to_conversation(reader), row.progress.last_sequence);
     let preview = state.messaging.previews.previews.get(&conversation);
     let title = match conversation {
@@ -469,12 +481,6 @@ pub fn find_summary(state: &CellState, reader: AccountKey, row: &Row) -> Option<
     if let Some((sequence, record)) = shown.first()
         && record.get_payload().is_none()
         && state.messaging.inboxes.is_unread(reader, row, *sequence)
-    {
-        return None;
-    }
-    if let [(_, message), (_, edit)] = &shown[..]
-        && message.get_payload().is_some()
-        && edit.get_payload().is_none()
     {
         return None;
     }

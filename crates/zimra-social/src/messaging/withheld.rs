@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{AccountKey, ConversationKey};
 
+use super::previews::find_stored_summary;
 use super::row::{Row, RowKey};
-use super::{Progress, ReadState, find_record, find_summary, split_title};
+use super::{Progress, ReadState, find_record, split_title};
 use crate::{CellState, Effects, Rules};
 
 /// The newest records of a row whose senders one command looks up.
@@ -217,7 +218,7 @@ pub(super) fn may_show_sender(
     row: &Row,
     is_selected: impl Fn(AccountKey) -> bool,
 ) -> bool {
-    find_summary(state, owner, row).is_none_or(|it| {
+    find_stored_summary(state, owner, row).is_none_or(|it| {
         let group = row.key.to_conversation(owner);
         it.shown_records.iter().any(|(_, record)| is_selected(record.sender))
             || it.title.is_some_and(|title| split_title(group, &title).1.is_some_and(&is_selected))
