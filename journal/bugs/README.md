@@ -19,6 +19,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Muted messages repeated an old push](muted-messages-repeated-a-push.md)
 - [A push counted what the lists omit](push-counted-what-lists-omit.md)
 - [Pushes deviated from what services and browsers expect](push-protocol-deviations.md)
+- [Another cell's outage dropped the pushes of notifications](outage-dropped-notification-pushes.md)
 - [A message was pushed without its second](push-skipped-its-second.md)
 - [A recovery deleted an account whose sign-up was interrupted](recovery-deleted-its-account.md)
 - [A refused sign-in opened a session later](refused-sign-in-opens-a-session.md)
@@ -37,6 +38,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Archive, disks and erasure
 
+- [The first fix of shared files still lost some, and needed the archive](file-references-raced-their-messages.md)
 - [The archive filled its disk, unnoticed, and was then unreadable](archive-filled-its-disk.md)
 - [Two leads about an archive store on a full disk](archive-on-a-full-disk.md)
 - [A write searched the archive twice in series](archive-searches-ran-in-series.md)
@@ -219,6 +221,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Forced recovery and restores
 
+- [A host that was restored from one backup joined the restore of another](unstarted-restore-joined-another.md)
 - [A recovery left suspensions, admins and positions wrong](announcement-repaired-too-little.md)
 - [After a second recovery, a healthy cluster had one copy of some history](archive-followed-an-abandoned-recovery.md)
 - [Archive holders disagreed on a deletion after a recovery](archive-holders-disagreed-after-a-recovery.md)

@@ -452,7 +452,9 @@ impl NodeCore {
             Input::Slots(slots) => {
                 groups.engine.borrow_mut().set_slots(slots.clone());
                 self.sender.borrow_health().slots = slots.clone();
-                worker.slots.replace(slots);
+                if worker.slots.replace(slots.clone()).get_release() != slots.get_release() {
+                    self.service.handle_slots_changed();
+                }
             }
             Input::DiskFull(is_full) => {
                 groups.is_disk_full.set(is_full);

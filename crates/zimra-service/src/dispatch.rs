@@ -259,6 +259,11 @@ impl Service {
         recovery::start_pending_work(self, cell);
     }
 
+    /// Follows a change of the slot table, which may finalize an upgrade.
+    pub fn handle_slots_changed(&self) {
+        self.spawn_task(async |service| clock::raise_all_rules(&service));
+    }
+
     /// Drops the volatile state of `cell`. For `drain_duration`, the core expects to go on calling
     /// [`Self::handle_follower_effects`] for it.
     pub fn handle_lease_released(&self, cell: CellId, drain_duration: Duration) {

@@ -112,6 +112,8 @@ impl Backup {
         }
         // A copy of this directory is then refused, like any other that could repeat its generation.
         restored.check_restore(host).await?;
+        // Records the generation, so that this data never starts under that of a later restore.
+        restored.check_satellite_data(host)?;
         restored.save_config().map(|()| restored)
     }
 

@@ -67,6 +67,15 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
     }
 }
 
+/// Is [`raise_rules`] for every held cell.
+pub(crate) fn raise_all_rules(service: &Service) {
+    for &cell in service.clock.lease_starts.borrow().keys() {
+        if let Some(clock) = service.host.peek_cell(cell).map(|state| state.clock) {
+            raise_rules(service, cell, clock);
+        }
+    }
+}
+
 /// Proposes the current rules, which also start the clock. The next tick repeats a proposal that fails.
 fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
     if let Some(command) = find_rules_change(service, clock) {

@@ -11,7 +11,7 @@ use zimra_protocol::api::{
 use zimra_protocol::moderation::{ActKind, Target};
 use zimra_protocol::{ConversationId, ErrorCode, MediaId, PostId};
 
-use super::tests::{ERASURE_TIME, generate_content, sign_up_pair};
+use super::tests::{ERASURE_TIME, generate_content, list_file_holders, sign_up_pair};
 use crate::moderation::tests::perform_act;
 use crate::testing::TestCluster;
 use crate::testing::user::{LAGOS, TestUser};
@@ -102,6 +102,60 @@ fn admin_leaves_a_file_that_was_attached_before_the_finalization_of_an_upgrade()
     admin.remove_message(group_id, sender.send_files(group_id, &[shared, later]).unwrap().sequence);
     let is_readable = [shared, deleted, later].map(|it| admin.read_file(it).is_ok());
     assert_eq!(is_readable, [true, false, false]);
+}
+
+#[test]
+fn no_message_is_stored_before_the_reference_of_its_file() {
+    let cluster = TestCluster::new();
+    let [sender, admin] = sign_up_pair(&cluster);
+    let group_id = admin.create_conversation(&[sender], Some("Group")).unwrap();
+    let request = sender.build_request(build_send(group_id, sender.upload_photo()));
+    cluster.set_commit_rate(sender.key.cell, 10);
+    let mut send = pin!(cluster.send_request(&request));
+    for _ in 0..100 {
+        assert!(send.as_mut().now_or_never().is_none());
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    assert_eq!(admin.list_page(group_id, MessageRange::Newest, 1).unwrap().0, []);
+}
+
+#[test]
+fn archived_file_is_attached_while_its_archive_is_unreachable() {
+    for down_count in [2, 3] {
+        let cluster = TestCluster::new();
+        let [sender, admin] = sign_up_pair(&cluster);
+        let group_id = admin.create_conversation(&[sender], Some("Group")).unwrap();
+        let (direct_id, media_id) = (sender.open_conversation(&admin), sender.upload_photo());
+        let (_, post_media_id) = sender.post_photo();
+        sender.send_files(group_id, &[media_id]).unwrap();
+        cluster.advance_time(ARCHIVING_TIME);
+        let holders = list_file_holders(&cluster);
+        holders[..down_count].iter().for_each(|&it| cluster.set_reachable(it, false));
+        for operation in [build_send(direct_id, media_id), build_post(post_media_id)] {
+            let start = cluster.get_time().monotonic;
+            sender.execute(operation).unwrap();
+            assert!(cluster.get_time().monotonic - start < Duration::from_millis(1500));
+        }
+        holders.iter().for_each(|&it| cluster.set_reachable(it, true));
+        cluster.advance_time(ERASURE_TIME);
+        admin.remove_message(group_id, 1);
+        admin.read_file(media_id).unwrap();
+    }
+}
+
+#[test]
+fn admin_leaves_a_shared_file_from_the_finalization_on() {
+    let cluster = TestCluster::new();
+    cluster.set_release(6);
+    let [sender, admin] = sign_up_pair(&cluster);
+    let group_id = admin.create_conversation(&[sender], Some("Group")).unwrap();
+    let direct_id = sender.open_conversation(&admin);
+    cluster.set_release(7);
+    [sender, admin].iter().for_each(|it| cluster.get_holder(it.key.cell).handle_slots_changed());
+    let media_id = sender.upload_photo();
+    sender.send_files(direct_id, &[media_id]).unwrap();
+    admin.remove_message(group_id, sender.send_files(group_id, &[media_id]).unwrap().sequence);
+    admin.read_file(media_id).unwrap();
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Appends a message or post that has files: they must exist, and a message's get its reference.
 
-use futures::future::{join, try_join_all};
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select, try_join_all};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{Attachment, Response};
 use zimra_protocol::{AccountKey, Error, ErrorCode, MediaKey, MediaName, codec};
@@ -13,6 +16,9 @@ use zimra_social::streams::{Body, Record, StreamKey};
 use super::files::is_deleted;
 use super::has_file_effects;
 use crate::Service;
+
+/// Two such waits leave a write the time for its commits.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Asks the cell of a stream to refuse a record that has a deleted file. It succeeds for a repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,8 +41,10 @@ pub(crate) async fn append_with_files(
     }
     let reference = compute_reference(stream, &record);
     let require_repeat = || service.call_cell(stream.get_home_cell(), RefuseRecord(stream, record));
-    let checks = attachments.iter().map(|it| is_deleted(service, it.file));
-    if try_join_all(checks).await?.contains(&true) {
+    let checks = attachments
+        .iter()
+        .map(|it| skip_if_archive_is_silent(service, is_deleted(service, it.file)));
+    if try_join_all(checks).await?.contains(&Some(true)) {
         require_repeat().await?;
         return append.await;
     }
@@ -44,41 +52,33 @@ pub(crate) async fn append_with_files(
         return append.await;
     }
     let names = Vec::from_iter(attachments.iter().map(|it| it.file.get_name()));
-    let attaching =
-        try_join_all(names.iter().map(|&it| attach_file(service, owner, it, reference)));
-    // No other message has an unattached file, so no deletion can precede its reference.
-    let (attached, result) = if are_unattached(service, owner, &names)? {
-        join(attaching, append).await
-    } else {
-        let attached = attaching.await?;
-        let repeat_check =
-            async { if attached.contains(&false) { require_repeat().await } else { Ok(()) } };
-        let result = async { repeat_check.await.map(|()| append)?.await }.await;
-        (Ok(attached), result)
-    };
-    match result {
-        Ok(response) => attached.map(|_| response).map_err(Error::into_unknown_outcome),
-        Err(error) if error.is_final && attached.is_ok() => {
-            // After a failure, an admin's deletion leaves these files until their expiry.
-            let _ = service.propose_command(owner.cell, ReleaseFiles(names, reference)).await;
-            Err(error)
-        }
-        Err(error) => Err(error),
+    // A message without its reference would let an admin's deletion of another destroy its file.
+    let attached =
+        try_join_all(names.iter().map(|&it| attach_file(service, owner, it, reference))).await?;
+    let repeat_check =
+        async { if attached.contains(&false) { require_repeat().await } else { Ok(()) } };
+    let result = async { repeat_check.await.map(|()| append)?.await }.await;
+    if result.as_ref().is_err_and(|error| error.is_final) {
+        // After a failure, an admin's deletion leaves these files until their expiry.
+        let _ = service.propose_command(owner.cell, ReleaseFiles(names, reference)).await;
     }
+    result
 }
 
-/// Returns `true` only if no file of `names` has a reference.
-fn are_unattached(
+/// Returns `None` if `step` gets no answer from the archive, which a write with a fresh key must not need.
+async fn skip_if_archive_is_silent<T>(
     service: &Service,
-    owner: AccountKey,
-    names: &[MediaName],
-) -> Result<bool, Error> {
-    let (streams, stream) =
-        (&service.host.read_cell(owner.cell)?.streams, StreamKey::FileMarkers(owner));
-    Ok(names.iter().map(|&name| FileMarker::Attachment.build_record(owner, name)).all(|marker| {
-        streams.find_tail_key(stream, &marker).is_none()
-            && !streams.may_have_archived_key(stream, &marker)
-    }))
+    step: impl Future<Output = Result<T, Error>>,
+) -> Result<Option<T>, Error> {
+    match select(pin!(step), service.sleep_for(ARCHIVE_TIMEOUT)).await {
+        Either::Left((Err(error), _))
+            if matches!(error.code, ErrorCode::Unavailable | ErrorCode::OutcomeUnknown) =>
+        {
+            Ok(None)
+        }
+        Either::Left((result, _)) => result.map(Some),
+        Either::Right(_) => Ok(None),
+    }
 }
 
 /// Gives the file `name` the `reference`. Returns `false` if the file has been deleted meanwhile.
@@ -91,10 +91,18 @@ async fn attach_file(
     let (created_at, body) =
         (service.host.get_time().wall, Body::Payload(codec::encode(&reference)));
     let marker = Record { created_at, body, ..FileMarker::Attachment.build_record(owner, name) };
-    match service.append_record(StreamKey::FileMarkers(owner), marker, None, AttachFile).await {
-        Err(error) if error.code == ErrorCode::IdempotencyConflict => {
-            service.propose_command(owner.cell, ShareFile(name, reference)).await
-        }
-        result => result.map(|_| true),
+    let stream = StreamKey::FileMarkers(owner);
+    let needs_archive =
+        service.host.read_cell(owner.cell)?.streams.may_have_archived_key(stream, &marker);
+    let append = service.append_record(stream, marker, None, AttachFile);
+    let result = match needs_archive {
+        true => skip_if_archive_is_silent(service, append).await,
+        false => append.await.map(Some),
+    };
+    match result {
+        Ok(Some(_)) => Ok(true),
+        Err(error) if error.code != ErrorCode::IdempotencyConflict => Err(error),
+        // If the file had no other reference, this one keeps it until its expiry.
+        Ok(None) | Err(_) => service.propose_command(owner.cell, ShareFile(name, reference)).await,
     }
 }

@@ -19,10 +19,20 @@ use super::reply_removal::check_removal;
 use crate::Service;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
+/// What a read does with an item that it cannot check, and that an earlier read may have omitted.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum UncheckedItems {
+    /// For a page, whose reader would never see the item after it has marked the page as read.
+    Fail,
+    /// For a push, which another cell's outage must not delay.
+    Omit,
+}
+
 pub(crate) async fn list_notifications(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,
+    unchecked_items: UncheckedItems,
 ) -> Result<NotificationPage, Error> {
     let stream = StreamKey::Notifications(reader);
     let (last_sequence, read_sequence, mut unread_count) = {
@@ -38,7 +48,7 @@ pub(crate) async fn list_notifications(
         read_newest_records(service, (stream, CursorKind::Notifications), query).await?;
     let is_unread = |sequence: u64| u64::from(sequence > read_sequence);
     unread_count -= records.iter().map(|it| is_unread(it.0)).sum::<u64>().min(unread_count);
-    let items = read_visible_items(service, reader, &records).await?;
+    let items = read_visible_items(service, reader, &records, unchecked_items).await?;
     unread_count += items.iter().map(|it| is_unread(it.sequence)).sum::<u64>();
     Ok(NotificationPage { items, next_cursor, last_sequence, read_sequence, unread_count })
 }
@@ -64,6 +74,7 @@ async fn read_visible_items(
     service: &Service,
     reader: AccountKey,
     records: &[(u64, Record)],
+    unchecked_items: UncheckedItems,
 ) -> Result<Vec<Notification>, Error> {
     let (rows, earlier, rules) = {
         let state = service.host.read_cell(reader.cell)?;
@@ -92,8 +103,11 @@ async fn read_visible_items(
             Visibility::Shown(_, cells)
                 if cells.into_iter().flatten().any(|cell| earlier.covers(to_omissions(cell))) =>
             {
-                let detail = "the cell of a notification's post or actor is unreachable";
-                return Err(Error::new(ErrorCode::Unavailable, detail));
+                if unchecked_items == UncheckedItems::Fail {
+                    let detail =
+                        "the cell or archive of a notification's post or actor is unreachable";
+                    return Err(Error::new(ErrorCode::Unavailable, detail));
+                }
             }
             Visibility::Shown(item, _) => items.push(*item),
             Visibility::Omitted(cell) => omissions.merge(to_omissions(cell)),

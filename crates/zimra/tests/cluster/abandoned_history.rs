@@ -46,6 +46,23 @@ fn host_that_missed_a_restore_starts_only_without_its_data() {
     environment.expect_success("status --wait-healthy --data-dir restored-1");
 }
 
+#[test]
+fn host_that_was_restored_from_another_backup_and_never_started_is_refused() {
+    let environment = &create_three_host_cluster();
+    let hosts = start_healthy_hosts::<3>(environment);
+    environment.expect_success("backup backup");
+    environment.expect_success("backup later");
+    hosts.into_iter().for_each(|host| _ = host.stop(Signal::TERM));
+    environment.expect_success("restore later --host 127.0.0.1 --data-dir later-1");
+    let first = environment.start_server("up --host 127.0.0.1 --data-dir later-1");
+    environment.expect_success("restore later --host 127.0.0.3 --data-dir later-3");
+    first.stop(Signal::TERM);
+    let _first = restore_host(environment, 1);
+    copy_config(environment, "restored-1", "later-3");
+    let start = "up --host 127.0.0.3 --data-dir later-3";
+    environment.expect_refused_start(start, "history that a restore has abandoned");
+}
+
 /// Returns a stopped cluster whose first two hosts are restored from copies, and marked.
 fn restore_two_copies() -> Environment {
     let environment = create_three_host_cluster();

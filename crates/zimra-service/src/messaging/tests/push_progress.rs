@@ -118,6 +118,24 @@ fn push_counts_the_notifications_that_the_list_counts() {
 }
 
 #[test]
+fn outage_of_an_omitted_notifications_cell_delays_no_push() {
+    let cluster = create_push_cluster();
+    let [reader, neighbor] =
+        ["reader", "neighbor"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let sender = TestUser::sign_up(&cluster, "sender", DHAKA);
+    let parent = Some(create_post(reader, "parent", None));
+    let reply = create_post(sender, "deleted", parent);
+    cluster.advance_time(PUSH_TIME);
+    delete_post(sender, reply);
+    let page = zimra_protocol::api::PageQuery { cursor: None, limit: 20 };
+    reader.execute(PostRequest::ListNotifications { page }).unwrap();
+    subscribe_at(reader, "phone");
+    sender.set_cell_reachable(false);
+    create_post(neighbor, "reply", parent);
+    assert_eq!(collect_notification_counts(&cluster, PUSH_INTERVAL), [1]);
+}
+
+#[test]
 fn muted_messages_that_fill_the_change_log_repeat_no_notification() {
     let cluster = create_push_cluster();
     let (reader, sender, _) = create_far_pair(&cluster);

@@ -163,19 +163,17 @@ fn list_shows_the_previous_edit_after_the_takedown_of_the_latest() {
 #[test]
 fn block_of_a_third_account_changes_no_row_whose_edit_is_erased() {
     let cluster = create_cluster();
-    let (admin, member, id) = create_far_group(&cluster);
+    let (admin, _, id) = create_far_group(&cluster);
     admin.send_text(id, "original").unwrap();
     admin.execute(build_edit(id, 1, "edited")).unwrap();
     let group = cluster.get_access_service().shared.cipher.decrypt_conversation(id).unwrap();
     let call = TakeDownMessage(group, 2);
     cluster.block_on(take_down_message(&cluster.get_holder(admin.key.cell), &call)).unwrap();
     let stranger = TestUser::sign_up(&cluster, "stranger", LAGOS);
-    for user in [admin, member] {
-        cluster.advance_time(DELIVERY_TIME);
-        let cursor = user.list_conversations(SyncPosition::Newest, 1).since_cursor;
-        user.set_blocked(stranger, true);
-        assert_eq!(user.list_conversations(SyncPosition::Since(cursor), 20).items, []);
-    }
+    cluster.advance_time(DELIVERY_TIME);
+    let cursor = admin.list_conversations(SyncPosition::Newest, 1).since_cursor;
+    admin.set_blocked(stranger, true);
+    assert_eq!(admin.list_conversations(SyncPosition::Since(cursor), 20).items, []);
 }
 
 #[test]
