@@ -56,6 +56,10 @@ def list_corruptions(history):
 
     first_receipt = history.successes["send"][0]["body"]["receipt"]
     long_conversations = {it["body"]["conversation_id"] for it in history.successes["send"] if it["body"]["sequence"] > 10}
+    # A changed sequence is a duplicate only if another page has the original one.
+    reply_counts = Counter(
+        it["post_id"] for call in history.successes["list_notifications"] for it in call["body"]["items"] if it["kind"] == "reply"
+    )
     like_counts = Counter(it["post_id"] for call in history.successes["list_likes"] for it in call["body"]["items"])
     return [
         remove_item("final_pages_equal_log", "list_messages", lambda it: it["sequence"] == 2),
@@ -156,7 +160,10 @@ def list_corruptions(history):
         ),
         ("final_like_follows_writes", find_call("list_likes", lambda it: it["items"], True), lambda it: it["body"]["items"].pop(0)),
         corrupt_item(
-            "cause_notifies_at_most_once", "list_notifications", lambda it: it["kind"] == "reply", lambda it: it.update(sequence=10**6)
+            "cause_notifies_at_most_once",
+            "list_notifications",
+            lambda it: it["kind"] == "reply" and reply_counts[it["post_id"]] > 1,
+            lambda it: it.update(sequence=10**6),
         ),
         (
             "notification_position_follows_writes",
