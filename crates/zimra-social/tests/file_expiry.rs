@@ -129,7 +129,8 @@ fn held_file_keeps_a_completion_after_its_expiry() {
             sequence
         });
         let (names, expiry) = (vec![build_name(sequences[0])], Some(Timestamp(u64::MAX)));
-        let reports = vec![ReportId { cell: OWNER.cell, sequence: 1 }];
+        // The migration would end the hold of a report that its own cell lacks.
+        let reports = vec![ReportId { cell: CellId(2), sequence: 1 }];
         cell.execute_command(SetHold { names: names.clone(), reports, expiry });
         cell.execute_command(ExpireMedia(Timestamp(11_000_000)));
         cell.execute_command(SetRules(Rules::V0_7));
