@@ -591,6 +591,10 @@ class PostChecker:
                 self.expect_true(
                     items[user].setdefault(item["sequence"], content) == content, "SO11 SO12: notification_never_changes", item, call
                 )
+                if item["kind"] == "reply":
+                    self.expect_true(
+                        self.removal_acks[item["post_id"]] > call["start"], "SO18 BL16 RD1: notifications_omit_removed_reply", item, call
+                    )
                 is_hidden = item["actor_count"] == 1 and history.is_blocked(user, content[1], call["start"], call["end"])
                 self.expect_true(content[1] != user and not is_hidden, "SO17 SO18: notification_has_a_visible_actor", item, call)
         required, sequences = LowerBounds(), {user: sorted(it) for user, it in items.items()}
@@ -627,6 +631,8 @@ class PostChecker:
                     may_be_omitted = (
                         history.may_be_blocked(user, actor, start, end)
                         or history.may_be_hidden(actor, history.get_lag_limit(start), end)
+                        or items[user][sequence][0] == "reply"
+                        and self.removal_starts[post] < end
                         or post
                         and (post not in self.posts or self.may_be_invisible(user, post, history.get_lag_limit(start), end))
                     )
@@ -668,7 +674,14 @@ class PostChecker:
             text, parent = write.arguments["text"], write.arguments.get("reply_to") or write.arguments.get("repost_of")
             recipient, is_live = parent and self.get_author(parent), write.post in self.indexes
             if parent and text:
-                add_cause(recipient, "reply" if "reply_to" in write.arguments else "mention", write.post, write.user, write, is_live)
+                add_cause(
+                    recipient,
+                    "reply" if "reply_to" in write.arguments else "mention",
+                    write.post,
+                    write.user,
+                    write,
+                    is_live and write.post not in self.removal_starts,
+                )
             elif parent:
                 add_cause(recipient, "repost", parent, write.user, write, parent in self.indexes)
             if "@" in text and (mentioned := history.ids_by_handle[text.rpartition("@")[2]]) != recipient:
