@@ -894,7 +894,7 @@ class ConversationChecker:
                 mutes[key].add_write(write, (write.arguments["muted_until"] or "")[:19] or None)
         for write in history.list_writes("send", "mark_read"):
             first_uses.add_time((write.user, write.arguments["conversation"]), write.ack_time)
-        self.hidings, use_starts = hidings, EarliestTimes()
+        self.hidings, self.first_uses, use_starts = hidings, first_uses, EarliestTimes()
         for write in history.writes_by_id.values():
             conversations = [
                 write.arguments.get("conversation"),
@@ -1016,6 +1016,9 @@ class ConversationChecker:
             ]
             if write.operation in ("block", "unblock", "set_profile", "suspend", "reinstate", "delete_account"):
                 keys += [write.user, write.arguments.get("account")]
+            # These change the state of an unused row, and two of them restore it.
+            if write.operation in ("follow", "unfollow") or "conversations_from" in write.arguments:
+                keys.append((write.user, write.arguments.get("account")))
             for key in filter(None, keys * write.is_possible):
                 causes.add_value(key, write.start, history.get_settle_time(write.end) + 20 * (write.operation == "delete_account"))
         for call in history.successes["list_conversations"]:
@@ -1028,6 +1031,8 @@ class ConversationChecker:
                         *(log.founders if not log.is_group else (it for it in log.visible if it in history.deletion_starts)),
                     ]
                     start = previous[key][0]["start"]
+                    if self.first_uses[key] > start:
+                        keys += [(call["user"], it) for it in (None, *self.list_initiators(*key, row["last_sequence"], call["end"]))]
                     has_cause = history.get_settle_time(log.creation.end) > start or any(
                         causes.get_bound(it, call["end"]) > start for it in keys
                     )
