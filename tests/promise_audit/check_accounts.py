@@ -268,9 +268,10 @@ def check_files(history):
     for call, record in records:
         for attachment in record.get("attachments") or ():
             live_starts.add_value(attachment["media_id"], 0, call["start"])
-    direct_starts = EarliestTimes()
+    direct_starts, direct_acks = EarliestTimes(), EarliestTimes()
     for write in history.writes["delete_media"]:
         direct_starts.add_time(write.arguments["media"], write.start)
+        direct_acks.add_time(write.arguments["media"], write.ack_time)
         starts.add_time(write.arguments["media"], write.start)
         acks.add_time(write.arguments["media"], write.ack_time)
     for write in history.writes["set_avatar"]:
@@ -283,6 +284,13 @@ def check_files(history):
                     starts.add_time(write.arguments["media_id"], max(write.start, other.start))
                 if other.start > write.ack_time:
                     acks.add_time(write.arguments["media_id"], other.ack_time)
+    for call in history.calls_by_operation["send"] + history.calls_by_operation["post"]:
+        if call["status"] == 404 and call["body"].get("field") == "attachments":
+            start = min(history.deletion_starts[call["user"]], *(direct_starts[it["media_id"]] for it in call["arguments"]["attachments"]))
+            history.expect_true(start < call["end"], "FI7 FI8: refused_attachment_has_a_deletion", call)
+    for write in history.list_writes("send", "post"):
+        for attachment in write.arguments.get("attachments", ()) if write.successes else ():
+            history.expect_true(direct_acks[attachment["media_id"]] > write.start, "FI8: deleted_file_refuses_record", write)
     missing_times = EarliestTimes()
     for call in history.calls_by_operation["download"]:
         media, interval = call["arguments"]["media"], (call["start"], call["end"])

@@ -256,4 +256,7 @@ class History:
             refusals = [it for it in write.attempts if is_final_refusal(it) and it["body"]["code"] != "suspended"]
             if refusals:
                 call = min(refusals, key=lambda it: it["end"])
+                # `check_files` covers the refusal of a deleted attachment.
+                if call["status"] == 404 and call["body"].get("field") == "attachments":
+                    continue
                 yield write, call["body"]["code"], write.first_start, call["end"]
