@@ -15,6 +15,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Fewer tuning constants](tuning-constants.md)
 - [Ids, numbers and cursors across recoveries and restores](ids-across-recoveries.md)
 - [What no design can keep unique](limits-of-unique-ids.md)
+- [The arguments that no fix exists, checked once](impossibility-arguments.md)
 
 ## Scale and limits
 

@@ -81,6 +81,24 @@ fn list_reports_the_numbers_of_an_unreachable_conversation_and_waits_for_it_once
 }
 
 #[test]
+#[should_panic(expected = "a delivered message was pushed")]
+fn stream_that_defers_a_cell_prevents_the_pushes_of_what_it_delivers() {
+    let cluster = push::create_push_cluster();
+    let fixture = Fixture::new(&cluster, 2);
+    fixture.send_messages([0]);
+    push::subscribe_at(fixture.reader, "phone");
+    fixture.set_reachable(0, false);
+    let stream = fixture.reader.subscribe(Some(fixture.cursor));
+    cluster.advance_time(10 * DELIVERY_TIME);
+    cluster.take_pushes();
+    let (creator, conversation_id) = fixture.groups[1];
+    creator.send_text(conversation_id, "text").unwrap();
+    let pushes = push::collect_pushes(&cluster, 2 * zimra_protocol::limits::PUSH_INTERVAL);
+    assert_eq!(fixture.identify_messages(&stream.take_events()), [(1, 1)]);
+    assert!(pushes.is_empty(), "a delivered message was pushed: {pushes:?}");
+}
+
+#[test]
 fn first_frame_of_a_stream_waits_for_no_record() {
     let cluster = create_cluster();
     let fixture = Fixture::new(&cluster, 1);
