@@ -126,6 +126,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Why a fleet costs more than 0.5.0, and what limits it](third-cost-round.md)
 - [The cost of a write above replication](cost-of-a-write.md)
 - [What healing, the progress entry and the write pipeline cost](cost-of-healing-and-progress.md)
+- [What the fixes of lost data and wrong answers cost](cost-of-the-fixes-after-0.6.0.md)
 - [A busy worker under the real mix](busy-worker.md)
 - [What four workers cost a light satellite](light-satellites.md)
 - [One batching delay for each request](one-batching-delay.md)
