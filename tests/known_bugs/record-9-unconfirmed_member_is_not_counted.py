@@ -46,9 +46,8 @@ async def run_test(options, directory):
             )["body"]
             await send_write(sender, "block", {"account": creator.id})
             call = await send_write(sender, "send", {"conversation": group["conversation_id"], "text": "hello"})
-            print(
-                f"outage={has_outage} members={len(group['members'])} send={call['status']} {call['body'].get('code', '')}"
-            )
+            code = call["body"].get("code", "")
+            print(f"outage={has_outage} members={len(group['members'])} send={call['status']} {code}")
             statuses.append(call["status"])
             cluster.signal_satellites(pids, signal.SIGCONT)
     finally:
