@@ -59,7 +59,8 @@ fn classify_violation(violation: &str) -> ViolationClass {
     }
 }
 
-/// Lists the seed and text of each violation of `class` in seeds 0-15, which are simulated once.
+/// Lists the seed and text of each violation of `class` in seeds 0-15, 37 and 53, which are simulated once.
+/// About one seed in seven has a violation, and every change of timing selects other ones.
 fn list_violations_at_70_percent(class: &ViolationClass) -> Vec<&'static (u64, String)> {
     static VIOLATIONS: LazyLock<Vec<(u64, String)>> = LazyLock::new(|| {
         let options = LoadOptions { utilization: Some(70), ..LoadOptions::default() };
@@ -67,7 +68,7 @@ fn list_violations_at_70_percent(class: &ViolationClass) -> Vec<&'static (u64, S
             let load = simulate_load(LoadScenario::OwnerPowerLoss, seed, options);
             load.report.violations.into_iter().map(move |violation| (seed, violation))
         };
-        map_seeds(list_violations).into_iter().flatten().collect()
+        map_seeds((0..16).chain([37, 53]), list_violations).into_iter().flatten().collect()
     });
     VIOLATIONS.iter().filter(|(_, violation)| classify_violation(violation) == *class).collect()
 }
@@ -165,13 +166,16 @@ fn describe_failures(
         let failures = runs.filter(|load| load.report.violations.iter().any(|it| is_counted(it)));
         String::from_iter(failures.map(|load| format!("{load}\n")))
     };
-    map_seeds(describe_seed).concat()
+    map_seeds(0..16, describe_seed).concat()
 }
 
-/// Returns the results of `simulate_seed` for seeds 0-15, each of which has a thread.
-fn map_seeds<T: Send>(simulate_seed: impl Fn(u64) -> T + Copy + Send) -> Vec<T> {
+/// Returns the results of `simulate_seed` for `seeds`, each of which has a thread.
+fn map_seeds<T: Send>(
+    seeds: impl Iterator<Item = u64>,
+    simulate_seed: impl Fn(u64) -> T + Copy + Send,
+) -> Vec<T> {
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..16).map(|seed| scope.spawn(move || simulate_seed(seed))));
+        let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || simulate_seed(seed))));
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     })
 }

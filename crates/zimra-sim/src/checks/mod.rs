@@ -53,6 +53,8 @@ pub(crate) struct Checks {
     pub(crate) replaced_passwords: Vec<Password>,
     /// The tokens whose accounts have requested a recovery.
     pub(crate) recovered_tokens: Vec<zimra_protocol::Token>,
+    /// The files whose deletion has been requested.
+    pub(crate) deleted_files: Vec<zimra_protocol::MediaId>,
     /// The satellites that took or were sent the lease of each cell, in order of time.
     holders: FxHashMap<CellId, Vec<(Timestamp, SatelliteId)>>,
     cipher: IdCipher,
@@ -76,6 +78,7 @@ impl Checks {
             fault_ends: FxHashMap::default(),
             replaced_passwords: Vec::new(),
             recovered_tokens: Vec::new(),
+            deleted_files: Vec::new(),
             cipher,
             invariants: Invariants::new(parameters.state_comparison_interval),
             handles: Handles::default(),

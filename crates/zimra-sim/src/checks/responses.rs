@@ -141,6 +141,9 @@ impl Checks {
                 self.check_retry_signal(attempt.address.satellite, attempt.start)?;
                 self.check_cell_isolation(attempt)
             }
+            (operation, Some(Err(error))) if self.has_deleted_attachment(operation, error) => {
+                Ok(())
+            }
             (operation, Some(Err(error))) if !self.is_expected_error(operation, error.code) => {
                 Err("an unexpected error".into())
             }
@@ -206,6 +209,22 @@ impl Checks {
             _ => return Ok(()),
         };
         check_unique(&mut self.password_results, key.clone(), result, "results")
+    }
+
+    /// Returns whether `error` refuses an attachment whose deletion the workload has requested. That
+    /// happens to the repeat of an unanswered write.
+    fn has_deleted_attachment(&self, operation: &Operation, error: &Error) -> bool {
+        let attachments = match operation {
+            Operation::Post(PostRequest::CreatePost { attachments, .. }) => attachments,
+            Operation::Conversation(ConversationRequest::SendMessage {
+                options: Some(options),
+                ..
+            }) => &options.attachments,
+            _ => return false,
+        };
+        error.code == ErrorCode::NotFound
+            && error.field.as_deref() == Some("attachments")
+            && attachments.iter().any(|it| self.deleted_files.contains(&it.file))
     }
 
     /// Returns whether the workload's own blocks, deletions and membership changes explain `code`.

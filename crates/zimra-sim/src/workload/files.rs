@@ -27,7 +27,9 @@ impl Session {
                 self.perform_request(self.device.build_request(operation)).await?;
             }
             if random.draw_bool(0.2) {
-                let deletion = MediaRequest::DeleteMedia { media_id: random.choose_item(&own_ids) };
+                let media_id = random.choose_item(&own_ids);
+                simulation.checks.borrow_mut().deleted_files.push(media_id);
+                let deletion = MediaRequest::DeleteMedia { media_id };
                 self.perform_request(self.device.build_request(deletion)).await?;
             }
             for _ in 0..3 {
