@@ -50,6 +50,8 @@ pub(crate) struct Sample {
     /// The first retry signal that the client absorbed.
     pub(crate) retry_signal: Option<ErrorCode>,
     pub(crate) error: Option<ErrorCode>,
+    /// Whether over half of `latency` was a stall of the generator, which also explains a retry signal.
+    pub(crate) is_generator_stalled: bool,
 }
 
 /// A terminal's change of satellite.

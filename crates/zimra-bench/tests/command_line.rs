@@ -158,15 +158,11 @@ fn generator_that_falls_behind_stops_its_load_and_reads_its_writes_back() {
     let is_stop_reported =
         |it: &str| it.starts_with("generators.stopped") && it.ends_with("FAILED");
     assert!(run.1.lines().any(is_stop_reported), "{}", run.1);
-    // A write that was in flight during the pause breaks P5.
-    for ((code, text), code_without_violation) in [(run, 4), (check, 0)] {
-        assert_eq!(
-            code,
-            Some(if text.contains("\nP5 ") { 3 } else { code_without_violation }),
-            "{text}"
-        );
+    assert!(run.1.contains("generator_lag.stalled"), "{}", run.1);
+    // A write that was in flight during the pause does not break P5.
+    for ((code, text), expected_code) in [(run, 4), (check, 0)] {
+        assert_eq!(code, Some(expected_code), "{text}");
         assert!(text.contains("Read back") && !text.contains("no final read"), "{text}");
-        assert!((1..=4).all(|number| !text.contains(&format!("\nP{number} "))), "{text}");
     }
 }
 

@@ -7,6 +7,7 @@
 //! Accounts may be checked in any order. Those that change no index come first, on all cores.
 
 use std::collections::hash_map;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -14,7 +15,10 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
 
 use crate::checks::{self, AccountHistory, Files, Leases, Relations, Streams, Timing};
-use crate::{Call, Findings, Operation, PartialFindings, Partition, Record, Reply, ViolationKind};
+use crate::{
+    Call, ClientStalls, Findings, Operation, PartialFindings, Partition, Record, Reply,
+    ViolationKind,
+};
 
 /// A history with fewer accounts, such as a simulation's, is checked on the calling thread.
 const MIN_ACCOUNTS_PER_TASK: usize = 64;
@@ -71,6 +75,9 @@ pub struct Checker {
     relations: Relations,
     leases: Leases,
     files: Files,
+    stalls: ClientStalls,
+    /// The writes that are late unless their client was stalled, which a later record may show.
+    late_writes: Vec<Operation>,
     findings: Findings,
 }
 
@@ -99,6 +106,7 @@ impl Checker {
                 records.following = following;
                 records.conversations = conversations;
             }
+            Record::ClientStall { clock, start, end } => self.stalls.add_stall(clock, start..end),
         }
     }
 
@@ -107,6 +115,8 @@ impl Checker {
         self.streams.merge(other.streams);
         self.relations.merge(other.relations);
         self.files.merge(other.files);
+        self.stalls.merge(other.stalls);
+        self.late_writes.extend(other.late_writes);
         self.findings.merge(other.findings);
         self.leases.merge(other.leases, &mut self.findings.violations);
         for (account, records) in other.accounts {
@@ -133,11 +143,22 @@ impl Checker {
             relations,
             mut leases,
             files,
+            stalls,
+            late_writes,
             mut findings,
         } = self;
-        let timing = Timing(options);
+        let (timing, stalls) = (Timing(options), Arc::new(stalls));
+        for write in &late_writes {
+            let wait = measure_wait(write, options, &stalls);
+            if wait > options.write_timeout {
+                let description = format_args!("a write had no answer for {wait:?}");
+                findings.violations.push(ViolationKind::UnansweredWrite, &[write], description);
+            }
+        }
         streams.index_writes(partition, &mut leases, &mut findings);
-        for history in check_concurrently(accounts, &streams, &relations, timing, &mut findings) {
+        let unchecked =
+            check_concurrently(accounts, &streams, &relations, timing, &stalls, &mut findings);
+        for history in unchecked {
             checks::check_account(&history, &mut streams, &relations, &mut findings);
         }
         streams.check_order(timing, &mut findings.violations);
@@ -169,14 +190,20 @@ impl Checker {
             let description = format_args!("the response does not answer the request");
             violations.push(ViolationKind::MalformedReply, &[operation], description);
         }
-        let CheckOptions { write_timeout, time_limits_start, .. } = self.options;
-        let first_answer = operation.first_retry_signal.unwrap_or(operation.end);
-        let wait = first_answer - operation.start.max(time_limits_start);
-        if operation.call.is_write() && wait > write_timeout {
-            let description = format_args!("a write had no answer for {wait:?}");
-            violations.push(ViolationKind::UnansweredWrite, &[operation], description);
+        if operation.call.is_write()
+            && measure_wait(operation, self.options, &self.stalls) > self.options.write_timeout
+        {
+            self.late_writes.push(operation.clone());
         }
     }
+}
+
+/// Returns the time until the first answer to `write` in which its client could have received one.
+fn measure_wait(write: &Operation, options: CheckOptions, stalls: &ClientStalls) -> Duration {
+    let start = write.start.max(options.time_limits_start);
+    let first_answer = write.first_retry_signal.unwrap_or(write.end);
+    (first_answer - start)
+        .saturating_sub(stalls.measure_stalled_time(write.clock, start..first_answer))
 }
 
 /// Checks the accounts that leave `streams` unchanged, and returns the others.
@@ -185,11 +212,12 @@ fn check_concurrently(
     streams: &Streams,
     relations: &Relations,
     timing: Timing,
+    stalls: &Arc<ClientStalls>,
     findings: &mut Findings,
 ) -> Vec<AccountHistory> {
     type TaskResult = (Findings, Vec<AccountHistory>);
     let check_account = |(mut findings, mut unchecked): TaskResult, (account, records)| {
-        let history = decode_history(account, records, timing);
+        let history = decode_history(account, records, timing, stalls.clone());
         if !checks::try_check_account(&history, streams, relations, &mut findings) {
             unchecked.push(history);
         }
@@ -202,10 +230,22 @@ fn check_concurrently(
     unchecked.into_iter().flatten().collect()
 }
 
-fn decode_history(account: AccountKey, records: AccountRecords, timing: Timing) -> AccountHistory {
+fn decode_history(
+    account: AccountKey,
+    records: AccountRecords,
+    timing: Timing,
+    stalls: Arc<ClientStalls>,
+) -> AccountHistory {
     let (mut remaining, mut operations) = (records.encoded_operations.as_slice(), Vec::new());
     while !remaining.is_empty() {
         operations.push(codec::decode_next(&mut remaining).expect("the checker encoded it"));
     }
-    AccountHistory::new(account, operations, records.following, records.conversations, timing)
+    AccountHistory::new(
+        account,
+        operations,
+        records.following,
+        records.conversations,
+        timing,
+        stalls,
+    )
 }

@@ -12,6 +12,7 @@
 
 mod checker;
 mod checks;
+mod client_stalls;
 mod display;
 mod feed_lag;
 mod file;
@@ -23,6 +24,7 @@ mod violation;
 
 pub use checker::{CheckOptions, Checker};
 pub use checks::Delivery;
+pub use client_stalls::ClientStalls;
 pub use feed_lag::FeedLag;
 pub use file::{HistoryError, HistoryReader, HistoryWriter};
 pub use findings::{Findings, Statistics, Unchecked};

@@ -61,7 +61,8 @@ impl Partitioning {
         FxBuildHasher.hash_one(account) as u32 % self.0
     }
 
-    /// Returns the indexes of the one or two partitions that receive `record` in the first round.
+    /// Returns the indexes of the partitions that receive `record` in the first round: all for a stall,
+    /// and otherwise one or two.
     pub fn route_record(self, record: &Record) -> impl Iterator<Item = u32> + use<> {
         let affected_account = match record {
             Record::Operation(operation) => match operation.call {
@@ -76,7 +77,9 @@ impl Partitioning {
         let [first, second] = [record.get_account(), owner.or(affected_account)]
             .map(|account| Some(self.select_index(account?)));
         let first = first.or(second).unwrap_or(0);
-        [first].into_iter().chain(second.filter(|index| *index != first))
+        let is_stall = matches!(record, Record::ClientStall { .. });
+        let indexes = if is_stall { 0..self.0.get() } else { first..first + 1 };
+        indexes.chain(second.filter(|index| *index != first))
     }
 }
 
@@ -99,7 +102,9 @@ impl Record {
         match self {
             Self::Operation(operation) => Some(operation.account),
             Self::ImportedAccount { account, .. } => Some(*account),
-            Self::LeaseAcquired { .. } | Self::ImportedStream { .. } => None,
+            Self::LeaseAcquired { .. } | Self::ImportedStream { .. } | Self::ClientStall { .. } => {
+                None
+            }
         }
     }
 
@@ -112,7 +117,9 @@ impl Record {
                 _ => None,
             },
             Self::ImportedStream { stream, .. } => Some(*stream),
-            Self::LeaseAcquired { .. } | Self::ImportedAccount { .. } => None,
+            Self::LeaseAcquired { .. }
+            | Self::ImportedAccount { .. }
+            | Self::ClientStall { .. } => None,
         }
     }
 
@@ -142,7 +149,8 @@ impl Record {
                 following.iter().for_each(|author| visit(StreamKey::Posts(*author)));
                 conversations.iter().for_each(|key| visit(StreamKey::Conversation(*key)));
             }
-            Self::LeaseAcquired { .. } | Self::ImportedStream { .. } => {}
+            Self::LeaseAcquired { .. } | Self::ImportedStream { .. } | Self::ClientStall { .. } => {
+            }
         }
     }
 }

@@ -24,6 +24,8 @@ pub enum Record {
         following: Vec<AccountKey>,
         conversations: Vec<ConversationKey>,
     },
+    /// The process of `clock` lacked a core from `start` to `end`. No time limit runs for it meanwhile.
+    ClientStall { clock: u16, start: Timestamp, end: Timestamp },
 }
 
 /// A call and its reply. A retry may be part of the same operation, or one more with the same key.

@@ -172,6 +172,7 @@ impl Device {
             latency: end - label.scheduled_at,
             retry_signal: None,
             error: None,
+            is_generator_stalled: false,
         }
     }
 

@@ -17,6 +17,7 @@ mod responses;
 mod session;
 mod settled_reads;
 mod sign_ins;
+mod stall_meter;
 mod terminal;
 mod timer_wheel;
 mod totals;
@@ -33,7 +34,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use tokio::sync::oneshot;
 use tokio_util::task::TaskTracker;
-use zimra_history::{Record, Translator};
+use zimra_history::{ClientStalls, Record, Translator};
 use zimra_protocol::{AccountKey, IdCipher, Timestamp};
 
 pub(crate) use self::assignment::select_generator_count;
@@ -41,6 +42,7 @@ pub(crate) use self::processes::{run_generators, serve_coordinator};
 use self::reactor::Reactor;
 use self::read_back::WriteLog;
 use self::settled_reads::Readers;
+use self::stall_meter::StallMeter;
 use self::terminal::{SESSION_START_SHARE, Terminal};
 use self::totals::{Phase, Progress};
 pub(crate) use self::workload::list_terminal_cells;
@@ -85,6 +87,8 @@ struct Generator {
     final_read_answered_at: Cell<Timestamp>,
     /// Set once the lag has exceeded [`MAX_LAG`]. Open streams continue, and the final reads follow.
     is_load_stopped: Cell<bool>,
+    stall_meter: RefCell<StallMeter>,
+    stalls: RefCell<ClientStalls>,
     /// A fatal error replaces the outputs, which ends the generator.
     outputs: RefCell<Result<Outputs>>,
 }
@@ -121,10 +125,18 @@ async fn run_generator(
             tokio::time::sleep(PROGRESS_INTERVAL).await;
         }
     };
+    let detect_stalls = async {
+        loop {
+            generator.detect_stall();
+            tokio::time::sleep(stall_meter::SAMPLE_INTERVAL).await;
+        }
+    };
     tokio::select! {
+        () = detect_stalls => {}
         () = run_stages => {}
         () = report_progress => {}
     }
+    generator.detect_stall();
     let mut outputs = generator.outputs.replace(Err(anyhow!("the outputs are closed")))?;
     outputs.history.finish()?;
     outputs.samples.flush()?;
@@ -158,6 +170,8 @@ impl Generator {
             readers: RefCell::default(),
             final_read_answered_at: Cell::default(),
             is_load_stopped: Cell::default(),
+            stall_meter: RefCell::default(),
+            stalls: RefCell::default(),
             outputs: RefCell::new(Ok(Outputs {
                 history: create_history(&files.history)?,
                 samples: create_file(&files.samples)?,
@@ -210,7 +224,23 @@ impl Generator {
         self.write_output(|outputs| Ok(outputs.history.write_record(record)?));
     }
 
+    fn detect_stall(&self) {
+        let (now, mut meter) = (clock::get_time(), self.stall_meter.borrow_mut());
+        if meter.is_sample_due(now)
+            && let Some(Range { start, end }) = meter.add_sample(now, clock::get_cpu_time())
+        {
+            self.stalls.borrow_mut().add_stall(self.index, start..end);
+            self.write_record(&Record::ClientStall { clock: self.index, start, end });
+        }
+    }
+
     fn write_sample(&self, sample: &Sample) {
+        // After a stall, a reply can be handled before the task that samples the meter.
+        self.detect_stall();
+        let interval = sample.scheduled_at..sample.scheduled_at + sample.latency;
+        let is_generator_stalled = sample.error.is_none_or(|it| it.is_retryable())
+            && self.stalls.borrow().is_mostly_stalled(self.index, interval);
+        let sample = &Sample { is_generator_stalled, ..*sample };
         if sample.generator_lag > MAX_LAG && !self.is_load_stopped.replace(true) {
             eprintln!(
                 "generator {} is over {MAX_LAG:?} behind its schedule, and stops its load: lower \

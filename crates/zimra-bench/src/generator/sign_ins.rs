@@ -41,6 +41,7 @@ async fn measure_sign_in(terminal: Rc<Terminal>, request: AccountRequest, schedu
         cells: [terminal.cell; 2],
         scheduled_at,
         generator_lag,
+        is_generator_stalled: false,
         latency: clock::get_time() - scheduled_at,
         retry_signal: None,
         error,

@@ -8,7 +8,7 @@ use super::metrics::Metrics;
 use crate::scenario::{Bounds, Scenario};
 
 /// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
-const LATENCY_TARGETS: [(&str, f64); 17] = [
+const LATENCY_TARGETS: [(&str, f64); 18] = [
     ("local_send.handoff_penalty_ms", 15.0),
     ("far_send.handoff_penalty_ms", 15.0),
     ("feed_load.handoff_penalty_ms", 15.0),
@@ -22,6 +22,7 @@ const LATENCY_TARGETS: [(&str, f64); 17] = [
     ("history_page.p99_ms", 400.0),
     ("feed_lag.p99_ms", 2000.0),
     ("generator_lag.p99_ms", 10.0),
+    ("generators.stalled_percent", 5.0),
     ("faults.kill.owner_stall.maximum_ms", 1500.0),
     ("faults.pause.owner_stall.maximum_ms", 1500.0),
     ("faults.cutoff.owner_stall.maximum_ms", 1500.0),

@@ -87,6 +87,7 @@ struct Totals {
     fan_out_routes: Distribution,
     generator_lag: Distribution,
     reconnect_lag: Distribution,
+    stalled_lag: Distribution,
     errors: BTreeMap<ErrorCode, u64>,
     /// From the start of the latest fault to each error.
     error_delays: Distribution,
@@ -103,6 +104,7 @@ merge_fields!(Totals {
     fan_out_routes,
     generator_lag,
     reconnect_lag,
+    stalled_lag,
     errors,
     error_delays,
     unexpected_error_count,
@@ -137,7 +139,11 @@ impl<'a> LatencyAnalysis<'a> {
         let interval = scheduled_at..scheduled_at + latency;
         let terminal_cell = self.timeline.get_terminal_cell(terminal);
         let all_cells = [cells[0], cells[1], terminal_cell];
-        let period = self.timeline.classify_interval(&all_cells, Some(terminal), &interval);
+        let period = if sample.is_generator_stalled {
+            Period::Disturbed
+        } else {
+            self.timeline.classify_interval(&all_cells, Some(terminal), &interval)
+        };
         // A roaming user's request first travels to its home cell. The targets apply to the rest.
         let roaming_delay = if terminal_cell == cells[0] || list_classes(kind).is_empty() {
             Duration::ZERO
@@ -171,7 +177,9 @@ impl<'a> LatencyAnalysis<'a> {
             }
             _ => {}
         }
-        let lag = if self.is_in_reconnect_burst(sample) {
+        let lag = if sample.is_generator_stalled {
+            &mut self.totals.stalled_lag
+        } else if self.is_in_reconnect_burst(sample) {
             &mut self.totals.reconnect_lag
         } else {
             &mut self.totals.generator_lag
@@ -194,7 +202,8 @@ impl<'a> LatencyAnalysis<'a> {
     }
 
     pub(super) fn add_warmup_error(&mut self, sample: &Sample) {
-        self.totals.warmup_error_count += u64::from(!is_provoked_error(sample));
+        self.totals.warmup_error_count +=
+            u64::from(!is_provoked_error(sample) && !sample.is_generator_stalled);
     }
 
     pub(super) fn add_delivery(&mut self, &Delivery { sent_at, delay, cells }: &Delivery) {
@@ -231,6 +240,11 @@ impl<'a> LatencyAnalysis<'a> {
         metrics.set_distribution("fan_outs.route", &self.totals.fan_out_routes);
         metrics.set_distribution("generator_lag", &self.totals.generator_lag);
         metrics.set_distribution("generator_lag.reconnect", &self.totals.reconnect_lag);
+        metrics.set_distribution("generator_lag.stalled", &self.totals.stalled_lag);
+        let Totals { generator_lag, reconnect_lag, stalled_lag, .. } = &self.totals;
+        let counts = [stalled_lag, generator_lag, reconnect_lag].map(|it| it.get_count() as f64);
+        let stalled_percent = 100.0 * counts[0] / counts.iter().sum::<f64>().max(1.0);
+        metrics.set_value("generators.stalled_percent", stalled_percent);
         let scenario = &self.observations.plan.scenario;
         let posts = scenario.population.celebrities.iter().flat_map(|it| &it.post_times_s);
         for number in 0..posts.count() as u16 {

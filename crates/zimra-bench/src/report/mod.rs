@@ -207,7 +207,9 @@ fn analyse_samples<'a>(
                 return latency.add_warmup_error(&sample);
             }
             latency.add_sample(&sample);
-            stalls.add_sample(&sample);
+            if !sample.is_generator_stalled {
+                stalls.add_sample(&sample);
+            }
             windows.add_sample(&sample);
         })?;
         Ok((latency, stalls, windows))

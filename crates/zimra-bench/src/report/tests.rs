@@ -25,6 +25,7 @@ fn create_send(cell: CellId, offset_ms: u64, latency_ms: u64, error: Option<Erro
         cells: [cell; 2],
         scheduled_at: create_time(offset_ms),
         generator_lag: Duration::ZERO,
+        is_generator_stalled: false,
         latency: Duration::from_millis(latency_ms),
         retry_signal: None,
         error,

@@ -156,17 +156,17 @@ impl<'a> WindowAnalysis<'a> {
 }
 
 impl Results {
-    fn add_sample(&mut self, &Sample { kind, latency, error, .. }: &Sample) {
+    fn add_sample(&mut self, &Sample { kind, latency, error, is_generator_stalled, .. }: &Sample) {
         use SampleKind::{FarSend, FeedPage, FeedRefresh, LocalSend, QueuedWrite, SignIn};
         if kind.is_main_operation() {
             self.offered_count += 1;
             self.goodput_count += u64::from(error.is_none() && latency <= GOODPUT_TIMEOUT);
-            self.error_count += u64::from(error.is_some());
+            self.error_count += u64::from(error.is_some() && !is_generator_stalled);
         }
         match kind {
             QueuedWrite if error.is_some() => self.unstored_write_count += 1,
             QueuedWrite => self.queued_write.add_sample(latency),
-            _ if error.is_some() => {}
+            _ if error.is_some() || is_generator_stalled => {}
             LocalSend => {
                 self.send.add_sample(latency);
                 self.local_send.add_sample(latency);

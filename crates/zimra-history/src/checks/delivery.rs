@@ -156,8 +156,7 @@ impl DeliveryCheck<'_> {
         if let Some(acknowledged_at) = find_live_entry(sequence).and_then(|it| it.acknowledged_at) {
             let resumption = subscription.last_resumption.filter(|it| it.end > acknowledged_at);
             let due_since = resumption.map_or(acknowledged_at, |it| it.end);
-            if self.history.global_timing.get_deadline(due_since) < event.start
-                && self.relations.has_full_view(event.account, key)
+            if self.is_overdue(due_since, event) && self.relations.has_full_view(event.account, key)
             {
                 let wait = event.start - due_since;
                 let description =
@@ -168,6 +167,7 @@ impl DeliveryCheck<'_> {
         }
         if let Some(entry) = find_live_entry(sequence)
             && entry.account != event.account
+            && !self.history.stalls.is_mostly_stalled(event.clock, entry.sent_at..event.end)
         {
             findings.deliveries.push(Delivery {
                 sent_at: entry.sent_at,
@@ -176,6 +176,13 @@ impl DeliveryCheck<'_> {
             });
         }
         subscription.last_events.insert(conversation, (sequence, event));
+    }
+
+    /// Returns whether the lag limit had passed at the start of `operation`, without its client's stalls.
+    fn is_overdue(&self, due_since: Timestamp, operation: &Operation) -> bool {
+        let AccountHistory { global_timing, stalls, .. } = self.history;
+        let stalled_time = stalls.measure_stalled_time(operation.clock, due_since..operation.start);
+        global_timing.get_deadline(due_since) + stalled_time < operation.start
     }
 
     /// Checks that `backlog_limit` permits the omission of the entries between `after` and `before`.
@@ -284,7 +291,7 @@ impl DeliveryCheck<'_> {
         let mut undelivered = self.streams.get(key).list_acknowledged_after(last_sequence);
         if let Some((sequence, _, acknowledged_at)) =
             undelivered.find(|(_, entry, _)| timing.is_before(opening.end, entry.sent_at))
-            && timing.get_deadline(acknowledged_at) < closing.start
+            && self.is_overdue(acknowledged_at, closing)
             && self.relations.has_full_view(closing.account, key)
         {
             let wait = closing.start - acknowledged_at;

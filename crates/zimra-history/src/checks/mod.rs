@@ -14,6 +14,8 @@ mod pages;
 mod relations;
 mod streams;
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashSet;
 use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
@@ -23,7 +25,7 @@ pub(crate) use leases::Leases;
 pub(crate) use relations::Relations;
 pub(crate) use streams::{Streams, UnacknowledgedEntry};
 
-use crate::{Call, CheckOptions, Entry, Findings, Operation, Reply, StreamKey};
+use crate::{Call, CheckOptions, ClientStalls, Entry, Findings, Operation, Reply, StreamKey};
 
 /// A time after every time of a history.
 const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
@@ -55,6 +57,7 @@ pub(crate) struct AccountHistory {
     global_timing: Timing,
     /// Compares times of this account, with no allowance if they all come from one clock.
     own_timing: Timing,
+    stalls: Arc<ClientStalls>,
 }
 
 impl AccountHistory {
@@ -64,6 +67,7 @@ impl AccountHistory {
         imported_following: Vec<AccountKey>,
         imported_conversations: Vec<ConversationKey>,
         global_timing: Timing,
+        stalls: Arc<ClientStalls>,
     ) -> Self {
         operations.sort_by_key(|operation| operation.start);
         let mut own_timing = global_timing;
@@ -77,6 +81,7 @@ impl AccountHistory {
             imported_conversations,
             global_timing,
             own_timing,
+            stalls,
         }
     }
 

@@ -274,6 +274,25 @@ fn slow_write_needs_a_retry_signal() {
 }
 
 #[test]
+fn write_is_late_only_by_the_time_in_which_its_client_ran() {
+    for (clock, stall_ms, expected) in [
+        (0, 1000..2000, &[][..]),
+        (0, 1000..1999, &[UnansweredWrite]),
+        (0, 2500..9000, &[UnansweredWrite]),
+        (1, 0..3000, &[UnansweredWrite]),
+    ] {
+        let mut history = History::default();
+        let write = history.send_message(11, 1);
+        let start = write.start;
+        write.end = start + Duration::from_secs(3);
+        let [start, end] =
+            [stall_ms.start, stall_ms.end].map(|it| start + Duration::from_millis(it));
+        history.other_records.push(zimra_history::Record::ClientStall { clock, start, end });
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn malformed_reply_is_reported() {
     let mut history = History::default();
     history.push(ALICE, Call::OtherRead, Reply::Malformed);

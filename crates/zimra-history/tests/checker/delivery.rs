@@ -60,6 +60,20 @@ fn undelivered_message_is_late_after_the_lag_limit() {
 }
 
 #[test]
+fn message_is_late_only_by_the_time_in_which_its_recipient_ran() {
+    for (clock, stall_ms, expected) in
+        [(0, 3000, &[][..]), (0, 1000, &[LateDelivery]), (1, 3000, &[LateDelivery])]
+    {
+        let mut history = create_history(&[2, 3]);
+        let (start, end) = (history.now, history.advance_ms(stall_ms));
+        history.other_records.push(zimra_history::Record::ClientStall { clock, start, end });
+        history.advance_ms(12_000 - stall_ms);
+        receive_message(&mut history, 4);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn message_that_arrives_after_the_lag_limit_is_late_unless_its_device_was_offline() {
     for offline_ms in [None, Some(120_000)] {
         for (wait_ms, expected) in [(9_000, &[][..]), (10_100, &[LateDelivery])] {
