@@ -38,6 +38,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Retiring satellites: a slot table without consensus](slot-table.md)
 - [Cells among slots that stay vacant](cells-among-vacant-slots.md)
 - [Displaced owners](displaced-owners.md)
+- [Divided zones](divided-zones.md)
 
 ## Replication and failover
 

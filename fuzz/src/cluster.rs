@@ -62,7 +62,11 @@ impl Cluster {
         for satellite in SETTINGS.1.get_directory_satellites(0) {
             assert!(cluster.restart_satellite(satellite, Vec::new()));
         }
-        let connected = Input::ClientConnected { connection: CONNECTION, terminal: 0 };
+        let connected = Input::ClientConnected {
+            connection: CONNECTION,
+            terminal: 0,
+            unacknowledged_bytes: Default::default(),
+        };
         cluster.inputs.push_back((ACCESS_SATELLITE, connected));
         cluster
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Constellation, HostStrides, ParameterError, Schedule, ScheduleParameters};
-use zimra_protocol::{SatelliteId, Slot, SlotTable, Timestamp, WorkerLayout};
+use zimra_protocol::{SatelliteId, Slot, SlotTable, Timestamp, WorkerLayout, ZoneWorkers};
 
 use crate::{
     ConfigError, EmulationConfig, LimitsConfig, MediaConfig, PasswordHashConfig, PushConfig,
@@ -62,10 +62,15 @@ pub struct ClusterConfig {
     /// the key does not; see journal/displaced-owners.md.
     #[serde(default)]
     pub displacements: Option<bool>,
-    /// Cells with one ancestor at this H3 resolution have the same owners and worker, so that one terminal
+    /// Cells with one ancestor at this H3 resolution have the same owners, so that one terminal
     /// serves them all without forwarding. The default, 5, groups no cells, so that workers have
     /// equal loads. Use 3 with city gateways; see journal/city-gateways.md.
     pub zone_resolution: u8,
+    /// Whether, with a `zone_resolution` of 3, a table assigns the populous zones to workers, and divides
+    /// the largest among all workers. A cluster without the key has it unless a release before 7 created
+    /// it, because all satellites must change together; see journal/divided-zones.md.
+    #[serde(default)]
+    pub worker_table: Option<bool>,
     /// Cells with one ancestor at this H3 resolution have the same owners, whatever their workers. The
     /// default, 5, spreads a city's handoffs over time. 3 keeps a send within a city on one
     /// satellite, but hands the city off at once, so use it only where cities are lightly loaded;
@@ -130,7 +135,10 @@ impl ClusterConfig {
 
     /// Returns the settings that divide cells among workers.
     pub fn get_worker_layout(&self) -> WorkerLayout {
-        WorkerLayout { worker_count: self.worker_count, zone_resolution: self.zone_resolution }
+        let Self { worker_count, zone_resolution, .. } = *self;
+        let has_worker_table = zone_resolution == ZoneWorkers::RESOLUTION
+            && self.worker_table.unwrap_or(self.initial_release.is_some());
+        WorkerLayout { worker_count, zone_resolution, has_worker_table }
     }
 
     /// Returns the emulation settings, or `None` in a real deployment.

@@ -42,11 +42,16 @@ pub struct SharedSettings(Vec<(&'static str, SettingHash)>);
 impl SharedSettings {
     /// Hashes the settings of a machine that has `config` and `id_key`.
     pub fn new(config: &ClusterConfig, id_key: Option<[u8; 16]>) -> Self {
+        // Release 6 compares the hashes by index, and refuses a peer with the table by this one.
+        let zones = match config.get_worker_layout().has_worker_table {
+            true => format!("{} with worker_table", config.zone_resolution),
+            false => config.zone_resolution.to_string(),
+        };
         let peer_settings = [
             ("restore_generation", config.restore_generation.to_string()),
             // With other workers, a peer would mistake the wrong one's answer for an empty disk.
             ("worker_count", config.worker_count.to_string()),
-            ("zone_resolution", config.zone_resolution.to_string()),
+            ("zone_resolution", zones),
             ("owner_resolution", config.owner_resolution.to_string()),
             ("displacements", config.has_displacements().to_string()),
             ("time_scale", config.time_scale.to_string()),
@@ -101,6 +106,9 @@ pub fn get_mismatch_advice(name: &str) -> &'static str {
         "restore_generation" => {
             "every machine needs the cluster.toml that `zimra restore` or `mark-restored` wrote last; \
              on a host whose data was not restored, first delete the directory `satellites`"
+        }
+        "zone_resolution" => {
+            "restart every host with the same `zone_resolution` and `worker_table` in cluster.toml"
         }
         "hosts" | "host_generations" => {
             "restart every host with the cluster.toml that `zimra init`, `replace` or \

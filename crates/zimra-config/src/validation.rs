@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use zimra_orbit::ParameterError;
+use zimra_protocol::SlotTable;
 
 use crate::{ClusterConfig, ConfigError, EmulationConfig, LimitsConfig};
 
@@ -31,6 +32,16 @@ impl ClusterConfig {
             ("password_hash.iteration_count", self.password_hash.iteration_count, 1..=100),
         ] {
             ParameterError::check_range(key, value, range)?;
+        }
+        Ok(())
+    }
+
+    /// Checks that no key needs a later release than the one that `slots` shows to be finalized.
+    pub fn check_finalized(&self, slots: &SlotTable) -> Result<(), ConfigError> {
+        let release = slots.get_release().max(self.initial_release.unwrap_or(0));
+        if self.get_worker_layout().has_worker_table && release < 7 {
+            let message = "`worker_table` must not be true before `zimra upgrade finalize`";
+            return Err(ParameterError(message.to_owned()).into());
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,8 +32,13 @@ pub enum Input {
     PeerFrame { from: SatelliteId, frame: Bytes },
     /// An [`Outputs::probe_satellite`] has shown a shortage of CPU time.
     ProbeAnswered(ProbeAnswer),
-    /// A client connected. Connections with the same `terminal` share the sign-up rate limit.
-    ClientConnected { connection: ConnectionId, terminal: u64 },
+    /// A client connected. Connections with the same `terminal` share the sign-up rate limit. All
+    /// workers that the connection reaches have the same `unacknowledged_bytes`, which starts at 0.
+    ClientConnected {
+        connection: ConnectionId,
+        terminal: u64,
+        unacknowledged_bytes: Arc<AtomicUsize>,
+    },
     /// A client sent a frame, which has waited for `age`.
     ClientFrame { connection: ConnectionId, frame: ClientFrame, age: Duration },
     /// A client's connection closed.

@@ -76,7 +76,11 @@ impl Harness {
             work_scale: 1,
         };
         let mut core = NodeCore::new(config, Vec::new(), Now::default()).unwrap();
-        core.handle_input(Input::ClientConnected { connection: CONNECTION, terminal: 0 });
+        core.handle_input(Input::ClientConnected {
+            connection: CONNECTION,
+            terminal: 0,
+            unacknowledged_bytes: Default::default(),
+        });
         Self { core, shared, now: Now::default() }
     }
 

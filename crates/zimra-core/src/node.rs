@@ -423,8 +423,8 @@ impl NodeCore {
                 worker.counters.answered_probes.increment();
                 groups.engine.borrow_mut().handle_probe_answer(worker.get_time().monotonic, answer)
             }
-            Input::ClientConnected { connection, terminal } => {
-                self.clients.open_connection(connection, terminal)
+            Input::ClientConnected { connection, terminal, unacknowledged_bytes } => {
+                self.clients.open_connection(connection, terminal, unacknowledged_bytes)
             }
             Input::ClientFrame { connection, frame, age } => {
                 self.clients.handle_frame(connection, frame, age)

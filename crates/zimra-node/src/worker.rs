@@ -19,7 +19,7 @@ use crate::liveness::PendingProbes;
 use crate::mailbox::Mailbox;
 use crate::runner::Components;
 use crate::satellite::Satellite;
-use crate::terminals::{Reply, TerminalShards};
+use crate::terminals::{Reply, Shard, TerminalShards};
 use crate::{admin, links};
 
 /// What a worker receives from the other components and threads.
@@ -27,6 +27,8 @@ pub(crate) enum Message {
     Input(Input),
     /// Of a terminal.
     Socket(AcceptedSocket),
+    /// Of another worker's terminals, which route events to this one.
+    Shard(Box<Shard>),
     /// Asks for an [`admin::Message::WorkerStatus`] with the same `id`.
     GetStatus {
         id: u64,
@@ -89,7 +91,7 @@ impl Worker {
             satellite,
             index,
             mailbox,
-            terminals: TerminalShards::default(),
+            terminals: TerminalShards::new(index),
             probes: PendingProbes::default(),
             has_input: false,
             synced_number: 0,
@@ -113,6 +115,7 @@ impl Worker {
             match message {
                 Message::Input(input) => self.push_input(input),
                 Message::Socket(socket) => arrivals.extend(self.adopt_socket(socket)),
+                Message::Shard(shard) => self.terminals.add_shard(*shard),
                 Message::GetStatus { id, filter } => {
                     self.status_requests.push((id, filter));
                     self.has_input = true;
@@ -174,8 +177,7 @@ impl Worker {
     }
 
     fn adopt_socket(&mut self, socket: AcceptedSocket) -> Option<Components> {
-        let terminals =
-            self.terminals.adopt_socket(socket, &self.satellite, self.index, &self.mailbox)?;
+        let terminals = self.terminals.adopt_socket(socket, &self.satellite)?;
         Some(Components { terminals: vec![terminals], ..Components::default() })
     }
 

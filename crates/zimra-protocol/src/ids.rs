@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::WorkerLayout;
+
 /// The number of a cell's lease, which is the Raft term of its group.
 pub type LeaseNumber = u64;
 
@@ -27,15 +29,6 @@ pub struct WorkerAddress {
     pub satellite: SatelliteId,
     /// The worker's index, below the cluster's `worker_count`.
     pub worker: u8,
-}
-
-/// The settings that divide cells among a satellite's workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WorkerLayout {
-    /// The number of workers.
-    pub worker_count: u8,
-    /// Cells with one ancestor at this H3 resolution have one worker.
-    pub zone_resolution: u8,
 }
 
 /// An H3 cell of resolution 5, reduced to its 22 significant bits: the base cell and five digits.
@@ -66,9 +59,9 @@ impl CellId {
     }
 
     /// Returns the index of the worker that carries this cell, which is the same on every satellite.
-    pub const fn select_worker(self, layout: WorkerLayout) -> u8 {
-        let zone = self.get_centre_cell(layout.zone_resolution);
-        crate::hash::select_bucket(zone.0 as u64, layout.worker_count as u16) as u8
+    #[inline]
+    pub fn select_worker(self, layout: WorkerLayout) -> u8 {
+        layout.select_worker(self)
     }
 }
 
@@ -124,7 +117,7 @@ impl GroupId {
 
     /// Returns the index of the worker that carries this group. Directory shards use worker 0, so
     /// that a satellite without cells runs one worker.
-    pub const fn select_worker(self, layout: WorkerLayout) -> u8 {
+    pub fn select_worker(self, layout: WorkerLayout) -> u8 {
         match self.to_copied_group() {
             Self::Cell { cell, .. } => cell.select_worker(layout),
             Self::Directory(_) => 0,

@@ -36,15 +36,14 @@ mod slots;
 mod state_machine;
 mod time;
 pub mod timing;
+mod worker_layout;
 
 pub use cipher::{CursorKind, IdCipher, STRICT_GENERATION_FLAG};
 pub use error::{Error, ErrorCode};
 pub use fair_queue::FairQueue;
 pub use histogram::Histogram;
 pub use idempotency_key::IdempotencyKey;
-pub use ids::{
-    CellId, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId, WorkerAddress, WorkerLayout,
-};
+pub use ids::{CellId, GroupId, LEASES_PER_RECOVERY, LeaseNumber, SatelliteId, WorkerAddress};
 pub use key_value_store::{EntryVisitor, KeyValueStore, StoreError, WriteKind};
 pub use keys::{AccountKey, ConversationKey, MediaKey, PostKey, SessionKey};
 pub use log::{LogOperation, LogRecord};
@@ -61,3 +60,4 @@ pub use scheduling::{JobPool, Priority, WorkClass};
 pub use slots::{Slot, SlotTable};
 pub use state_machine::{RecoveryOrder, StateMachine};
 pub use time::{MonotonicTime, Now, Timestamp};
+pub use worker_layout::{WorkerLayout, ZoneWorkers};

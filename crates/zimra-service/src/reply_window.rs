@@ -5,6 +5,8 @@
 //! A sent frame counts until the client acknowledges it, which bounds the connection's queue and so
 //! the delay of other accounts' replies. Neither limits a rate: a client that keeps up never waits
 //! for more than a round trip.
+//!
+//! A connection has a window on each worker that it reaches. They share the count of unacknowledged bytes.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -12,6 +14,8 @@ use std::collections::hash_map::Entry;
 use std::mem;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -62,7 +66,8 @@ struct Shared<F: ?Sized> {
 
 #[derive(Default)]
 struct State {
-    unacknowledged_bytes: usize,
+    /// Of all windows of the connection.
+    unacknowledged_bytes: Arc<AtomicUsize>,
     /// What was sent since the last request for an acknowledgement.
     open_segment: Segment,
     /// One for each unanswered request for an acknowledgement, oldest first.
@@ -108,8 +113,13 @@ impl Usage {
 }
 
 impl State {
+    /// Only an acknowledgement for this window sends its waiting frames, so none waits unless one is due.
+    fn can_send_event(&self) -> bool {
+        self.closed_segments.is_empty() || self.unacknowledged_bytes.load(Relaxed) < MAX_EVENT_BYTES
+    }
+
     fn take_sendable_frame(&mut self) -> Option<WaitingFrame> {
-        self.waiting_frames.pop_front_if(|_| self.unacknowledged_bytes < MAX_EVENT_BYTES)
+        self.can_send_event().then(|| self.waiting_frames.pop_front())?
     }
 
     fn add_waiting_frame(&mut self, frame: WaitingFrame) {
@@ -169,16 +179,20 @@ impl Drop for Reservation<'_> {
 }
 
 impl ReplyWindow {
-    /// Creates the window of the connection to which `send_frame` writes.
-    pub fn new(send_frame: impl Fn(ServerFrame) + 'static) -> Self {
-        Self(Rc::new(Shared { state: RefCell::default(), send_frame }))
+    /// Creates a window of the connection to which `send_frame` writes, and which has `unacknowledged_bytes`.
+    pub fn new(
+        unacknowledged_bytes: Arc<AtomicUsize>,
+        send_frame: impl Fn(ServerFrame) + 'static,
+    ) -> Self {
+        let state = State { unacknowledged_bytes, ..State::default() }.into();
+        Self(Rc::new(Shared { state, send_frame }))
     }
 
     /// Handles a `ClientFrame::Acknowledge`.
     pub fn handle_acknowledgement(&self) {
         let mut state = self.0.state.borrow_mut();
         let Some(segment) = state.closed_segments.pop_front() else { return };
-        state.unacknowledged_bytes -= segment.size_bytes;
+        state.unacknowledged_bytes.fetch_sub(segment.size_bytes, Relaxed);
         for (account, size_bytes) in segment.bytes_by_account {
             state.release_bytes(account, |usage| usage.unacknowledged_bytes -= size_bytes);
         }
@@ -303,7 +317,8 @@ impl ReplyWindow {
         size_bytes: usize,
     ) {
         self.wait_until(account, Usage::can_send).await;
-        if self.0.state.borrow().unacknowledged_bytes < MAX_EVENT_BYTES {
+        if self.0.state.borrow().waiting_frames.is_empty() && self.0.state.borrow().can_send_event()
+        {
             return self.send_counted_frame(account, frame, size_bytes);
         }
         let (waiter, receiver) = oneshot::channel();
@@ -321,9 +336,9 @@ impl ReplyWindow {
     fn send_counted_frame(&self, account: AccountKey, frame: ServerFrame, size_bytes: usize) {
         (self.0.send_frame)(frame);
         let state = &mut *self.0.state.borrow_mut();
-        state.unacknowledged_bytes += size_bytes;
+        let previous_bytes = state.unacknowledged_bytes.fetch_add(size_bytes, Relaxed);
         state.open_segment.size_bytes += size_bytes;
-        if state.unacknowledged_bytes > WINDOW_BYTES {
+        if previous_bytes + size_bytes > WINDOW_BYTES {
             state.accounts.entry(account).or_default().unacknowledged_bytes += size_bytes;
             state.open_segment.bytes_by_account.push((account, size_bytes));
         }
@@ -334,7 +349,7 @@ impl ReplyWindow {
     }
 
     fn is_saturated(&self) -> bool {
-        self.0.state.borrow().unacknowledged_bytes >= MAX_CONNECTION_BYTES
+        self.0.state.borrow().unacknowledged_bytes.load(Relaxed) >= MAX_CONNECTION_BYTES
     }
 
     fn check_usage(&self, account: AccountKey, condition: fn(&Usage) -> bool) -> bool {
@@ -429,7 +444,7 @@ mod tests {
     fn only_the_account_that_filled_its_window_waits_for_an_acknowledgement() {
         let request_count = Rc::new(Cell::new(0));
         let counter = request_count.clone();
-        let window = ReplyWindow::new(move |frame| {
+        let window = ReplyWindow::new(Arc::default(), move |frame| {
             counter.update(|it| it + usize::from(frame == ServerFrame::AcknowledgementRequest));
         });
         let send_frame = |account| window.send_frame(account, ServerFrame::Pong, MAX_TEXT_BYTES);
@@ -447,7 +462,7 @@ mod tests {
 
     #[test]
     fn read_waits_until_another_read_of_its_account_ends() {
-        let window = ReplyWindow::new(drop);
+        let window = ReplyWindow::new(Arc::default(), drop);
         let reserve_page = |account| window.reserve_items(account, MAX_PAGE_ITEMS as usize);
         let reservations = std::iter::from_fn(|| reserve_page(ACCOUNT).now_or_never());
         let mut reservations = Vec::from_iter(reservations.take(1000));
@@ -464,7 +479,7 @@ mod tests {
     fn events_of_many_accounts_wait_in_order_and_leave_room_for_replies() {
         let sent_ids = Rc::new(RefCell::new(Vec::new()));
         let ids = sent_ids.clone();
-        let window = ReplyWindow::new(move |frame| {
+        let window = ReplyWindow::new(Arc::default(), move |frame| {
             if let ServerFrame::Response { id, .. } = frame {
                 ids.borrow_mut().push(id);
             }
@@ -483,10 +498,28 @@ mod tests {
     }
 
     #[test]
+    fn windows_of_one_connection_share_its_bound_and_none_starves() {
+        let unacknowledged_bytes = Arc::<AtomicUsize>::default();
+        let windows = [(); 4].map(|()| ReplyWindow::new(unacknowledged_bytes.clone(), drop));
+        let mut sends = windows.each_ref().map(|window| {
+            Vec::from_iter((0..1024).map(|index| {
+                let account = AccountKey { index, ..ACCOUNT };
+                Box::pin(window.send_frame(account, ServerFrame::Pong, MAX_TEXT_BYTES))
+            }))
+        });
+        sends.iter_mut().for_each(|it| it.retain_mut(|send| send.now_or_never().is_none()));
+        assert_eq!(unacknowledged_bytes.load(Relaxed), MAX_EVENT_BYTES + 3 * SEGMENT_BYTES);
+
+        (0..1024).for_each(|_| windows[3].handle_acknowledgement());
+        assert!(sends[3].iter_mut().all(|send| send.now_or_never().is_some()));
+    }
+
+    #[test]
     fn reads_of_a_refused_session_reserve_nothing_of_its_account() {
         let cluster = TestCluster::new();
         let user = TestUser::sign_up(&cluster, "amara", LAGOS);
-        let (window, service) = (ReplyWindow::new(drop), cluster.get_access_service());
+        let (window, service) =
+            (ReplyWindow::new(Arc::default(), drop), cluster.get_access_service());
         let position = SyncPosition::Newest;
         let request = user.build_request(PostRequest::GetFeed { position, limit: MAX_PAGE_ITEMS });
         let start_read = || {

@@ -29,7 +29,8 @@ pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(20);
 /// The state that all workers of one satellite share.
 #[derive(Clone)]
 pub struct SharedState {
-    pub(crate) cipher: IdCipher,
+    /// The cipher of the cluster's ids.
+    pub cipher: IdCipher,
     pub(crate) archive: Arc<archive::Holder>,
     /// Of the post caches of all workers.
     pub(crate) cache_segment_count: Arc<AtomicUsize>,

@@ -25,7 +25,7 @@ pub use ground::{AdminConnection, Connection, Connector, TerminalConnection};
 pub use handshake::{Refusal, Service};
 pub use satellite::{
     AcceptedSocket, ConnectionId, Endpoint, Event, Listener, Network, ProbeReply, ProbeResponder,
-    Prober, Slots, Waiter, Waker,
+    Prober, SharedCount, Slots, Waiter, Waker,
 };
 
 /// The number of variants of `zimra_protocol::Priority`.

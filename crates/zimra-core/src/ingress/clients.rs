@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::future::{Either, select};
@@ -66,9 +68,16 @@ impl Clients {
         Self { context: context.into(), leases, connections, admitted, unconfirmed_reads }
     }
 
-    pub(crate) fn open_connection(&mut self, connection: ConnectionId, terminal: u64) {
+    pub(crate) fn open_connection(
+        &mut self,
+        connection: ConnectionId,
+        terminal: u64,
+        unacknowledged_bytes: Arc<AtomicUsize>,
+    ) {
         let worker = self.context.worker.clone();
-        let window = ReplyWindow::new(move |frame| worker.send_to_client(connection, frame));
+        let window = ReplyWindow::new(unacknowledged_bytes, move |frame| {
+            worker.send_to_client(connection, frame)
+        });
         self.connections
             .insert(connection, Connection { terminal, streams: Streams::default(), window });
         if self.context.groups.impairment_expiry.get().is_some() {

@@ -334,9 +334,8 @@ impl Runner {
         let worker_scope = MemoryPart::Workers.enter_scope();
         workers.iter_mut().for_each(|worker| worker.take_input(&mut self.arrivals));
         let is_worker_remote = workers.is_empty();
-        if is_worker_remote {
-            terminals.iter_mut().for_each(Terminals::refuse_overdue);
-        } else {
+        terminals.iter_mut().for_each(Terminals::refuse_overdue);
+        if !is_worker_remote {
             // The clock is read after the input, which the safety of read leases requires.
             self.advance_workers(self.satellite.clock.read_time());
         }
@@ -359,10 +358,10 @@ impl Runner {
         let deadline = deadline.into_iter().chain(self.sync_timer.poll_timeout()).min();
         let has_messages = self.components.find_oldest_message().is_some();
         let Components { links, workers, terminals } = &mut self.components;
-        let deadline = match &workers[..] {
-            [] => terminals.iter().filter_map(Terminals::poll_timeout).chain(deadline).min(),
-            _ => workers.iter().filter_map(|it| it.core.poll_timeout()).chain(deadline).min(),
-        };
+        let deadline = (workers.iter().filter_map(|it| it.core.poll_timeout()))
+            .chain(terminals.iter().filter_map(Terminals::poll_timeout))
+            .chain(deadline)
+            .min();
         let terminal_count = terminals.len();
         let mut endpoints: Vec<_> = (links.iter_mut().map(|it| &mut it.endpoint))
             .chain(terminals.iter_mut().map(|it| &mut it.endpoint))

@@ -190,7 +190,7 @@ impl<'a> TestUser<'a> {
         let service = access_service.clone();
         let window = Rc::new_cyclic(|window: &Weak<ReplyWindow>| {
             let window = window.clone();
-            ReplyWindow::new(move |frame| match frame {
+            ReplyWindow::new(Default::default(), move |frame| match frame {
                 ServerFrame::Events { events, cursor, .. } => {
                     sink.borrow_mut().get_or_insert_default().push((events, cursor));
                 }

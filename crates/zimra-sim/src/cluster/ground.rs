@@ -84,7 +84,14 @@ impl Cluster {
         let (frames, receiver) = mpsc::unbounded();
         if self.accepts_connections(address.satellite) {
             let link = GroundLink::new(address, self.random.draw_duration(2..20), frames);
-            self.send_client_input(&link, Input::ClientConnected { connection, terminal: 0 });
+            self.send_client_input(
+                &link,
+                Input::ClientConnected {
+                    connection,
+                    terminal: 0,
+                    unacknowledged_bytes: Default::default(),
+                },
+            );
             self.send_client_input(
                 &link,
                 Input::ClientFrame { connection, frame, age: Duration::ZERO },
@@ -151,7 +158,14 @@ impl Cluster {
 
     pub(super) fn finish_handshake(&mut self, address: WorkerAddress, connection: ConnectionId) {
         if self.ground.links.contains_key(&connection) {
-            self.push_input(address, Input::ClientConnected { connection, terminal: 0 });
+            self.push_input(
+                address,
+                Input::ClientConnected {
+                    connection,
+                    terminal: 0,
+                    unacknowledged_bytes: Default::default(),
+                },
+            );
             let now = self.queue.now;
             self.send_server_frame(address.satellite, connection, ServerFrame::Pong, now);
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use zimra_orbit::{Heading, Location};
+use zimra_protocol::CellId;
 
 use super::assert_seeds_pass;
 
@@ -18,6 +19,19 @@ fn promises_hold_between_headings_and_within_zones() {
 #[test]
 fn promises_hold_with_displaced_owners() {
     assert_promises_hold(true);
+}
+
+#[test]
+fn promises_hold_within_a_divided_zone() {
+    assert_seeds_pass(6, |parameters| {
+        let config = Arc::make_mut(&mut parameters.config);
+        (config.zone_resolution, config.worker_table, config.worker_count) = (3, Some(true), 4);
+        let zone = Location::new(28.47, 77.2).unwrap().to_cell().get_centre_cell(3);
+        let cells = [0, 1, 2, 4].map(|digit| CellId(zone.0 + digit));
+        let workers = cells.map(|cell| cell.select_worker(config.get_worker_layout()));
+        assert!(workers[1..].iter().all(|worker| *worker != workers[0]));
+        parameters.locations = cells.into_iter().filter_map(Location::from_cell).collect();
+    });
 }
 
 fn assert_promises_hold(has_displacements: bool) {

@@ -42,6 +42,7 @@ pub(super) enum Received {
     /// An emulated ground link lasts for `lifetime`.
     TerminalConnected {
         terminal: u64,
+        cell: CellId,
         lifetime: Option<Duration>,
     },
     AdminConnected,
@@ -204,10 +205,10 @@ impl Connection {
             Origin::Satellite { id: peer, greeting, .. } => {
                 (State::Peer(peer, Reassembler::default()), Received::PeerConnected(peer, greeting))
             }
-            Origin::Terminal(location) => (
-                State::Terminal(location.to_cell()),
-                Received::TerminalConnected { terminal: hasher.finish(), lifetime },
-            ),
+            Origin::Terminal(location) => {
+                let (terminal, cell) = (hasher.finish(), location.to_cell());
+                (State::Terminal(cell), Received::TerminalConnected { terminal, cell, lifetime })
+            }
             Origin::Admin => (State::Admin, Received::AdminConnected),
             Origin::Launcher { .. } => {
                 append_frame(

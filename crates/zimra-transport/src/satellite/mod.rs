@@ -15,7 +15,7 @@ mod stream;
 mod waiter;
 
 pub use connection::ConnectionId;
-pub use endpoint::{Endpoint, Event};
+pub use endpoint::{Endpoint, Event, SharedCount};
 pub(crate) use fragment::PeerFrame;
 pub use listener::{AcceptedSocket, Listener};
 pub use network::Network;

@@ -113,6 +113,7 @@ impl HostArguments {
                 host_generations: cluster.config.host_generations.clone(),
                 host_strides: profile.host_strides.or(cluster.config.host_strides),
                 displacements: profile.displacements.or(cluster.config.displacements),
+                worker_table: profile.worker_table.or(cluster.config.worker_table),
                 epoch_unix_ms,
                 start_offset_s,
                 base_port,

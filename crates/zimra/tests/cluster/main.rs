@@ -9,6 +9,7 @@ mod bad_input;
 mod compatibility;
 mod deleted_text;
 mod diagnosis;
+mod divided_zones;
 mod events;
 mod faults;
 mod handoffs;

@@ -82,7 +82,7 @@ impl Fixture {
             attempts: RefCell::default(),
             query_count: Cell::default(),
         };
-        let layout = WorkerLayout { worker_count: 1, zone_resolution: 5 };
+        let layout = WorkerLayout { worker_count: 1, zone_resolution: 5, has_worker_table: false };
         let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, layout, schedule, 0, 1);
         Self { calls, context, target: Target::Cell(cell), voters }
     }

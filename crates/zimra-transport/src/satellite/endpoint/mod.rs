@@ -8,13 +8,14 @@ mod send;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zimra_protocol::admin::AdminFrame;
 use zimra_protocol::api::ClientFrame;
-use zimra_protocol::{MonotonicTime, Now, SatelliteId};
+use zimra_protocol::{CellId, MonotonicTime, Now, SatelliteId};
 
 use self::lifecycle::Timer;
 use self::receive::ReadQueues;
@@ -36,14 +37,29 @@ pub enum Event {
     PeerFrame { from: SatelliteId, worker: u8, frame: Bytes },
     /// The next `PeerFrame`s were sent after their satellite's snapshot for the backup with this number.
     BackupNumber(u64),
-    /// A terminal connected. `terminal` is a hash of its certificate and IP address.
-    TerminalConnected { connection: ConnectionId, terminal: u64 },
+    /// A terminal in `cell` connected. `terminal` is a hash of its certificate and IP address.
+    TerminalConnected {
+        connection: ConnectionId,
+        terminal: u64,
+        cell: CellId,
+        unacknowledged_bytes: SharedCount,
+    },
     /// A terminal sent a frame, which waited at least `queue_delay` for the read budget.
     TerminalFrame { connection: ConnectionId, frame: ClientFrame, queue_delay: Duration },
     /// A terminal's connection closed.
     TerminalClosed { connection: ConnectionId },
     /// An operator sent a frame.
     AdminFrame { connection: ConnectionId, frame: AdminFrame },
+}
+
+/// A count that all workers of one connection update. It equals only its clones.
+#[derive(Clone, Debug, Default)]
+pub struct SharedCount(pub Arc<AtomicUsize>);
+
+impl PartialEq for SharedCount {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
 #[derive(Default)]

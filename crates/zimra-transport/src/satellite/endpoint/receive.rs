@@ -247,9 +247,14 @@ impl Endpoint {
                 self.events.push(Event::AdminFrame { connection, frame });
             }
             Received::PeerFrame(frame) => self.receive_frame(connection, frame),
-            Received::TerminalConnected { terminal, lifetime } => {
+            Received::TerminalConnected { terminal, cell, lifetime } => {
                 self.set_timeout(connection, lifetime);
-                self.events.push(Event::TerminalConnected { connection, terminal });
+                self.events.push(Event::TerminalConnected {
+                    connection,
+                    terminal,
+                    cell,
+                    unacknowledged_bytes: Default::default(),
+                });
             }
             Received::AdminConnected => self.set_timeout(connection, None),
             Received::PeerConnected(peer, greeting) => {

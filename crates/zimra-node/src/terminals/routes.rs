@@ -1,0 +1,267 @@
+//! [`Routes`]: which workers receive the frames of a terminal whose zone is in the worker table.
+//!
+//! Only a satellite can read the cell in a token. So a terminal has one connection, and each frame goes
+//! to the worker of its cell. That worker sees a connection of its own, from its first frame on.
+//! Any worker forwards any request, so a route affects only latency.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::{CellId, IdCipher, Token, WorkerLayout};
+use zimra_transport::{ConnectionId, Event, SharedCount};
+
+pub(super) struct Routes {
+    /// The worker that the terminals have connected to.
+    default_worker: u8,
+    layout: WorkerLayout,
+    cipher: IdCipher,
+    /// All events of any other connection go to `default_worker`.
+    routes: FxHashMap<ConnectionId, Route>,
+}
+
+struct Route {
+    terminal: u64,
+    /// Of the terminal's location.
+    cell: CellId,
+    unacknowledged_bytes: SharedCount,
+    /// Those that know the connection, each with the number of pings that it has yet to answer.
+    workers: Vec<(u8, u32)>,
+    /// The senders of the unanswered [`ServerFrame::AcknowledgementRequest`]s, oldest first.
+    acknowledgement_workers: VecDeque<u8>,
+}
+
+impl Route {
+    fn count_unanswered_pings(&self) -> Option<u32> {
+        self.workers.iter().map(|(_, ping_count)| *ping_count).max()
+    }
+}
+
+impl Routes {
+    pub(super) fn new(default_worker: u8, layout: WorkerLayout, cipher: IdCipher) -> Self {
+        Self { default_worker, layout, cipher, routes: FxHashMap::default() }
+    }
+
+    /// Calls `deliver` with each worker that needs `event`.
+    pub(super) fn route_event(&mut self, event: Event, mut deliver: impl FnMut(u8, Event)) {
+        let Self { default_worker, layout, ref cipher, ref mut routes } = *self;
+        match event {
+            Event::TerminalConnected { connection, terminal, cell, ref unacknowledged_bytes } => {
+                if layout.find_table_worker(cell).is_some() {
+                    let route = Route {
+                        terminal,
+                        cell,
+                        unacknowledged_bytes: unacknowledged_bytes.clone(),
+                        workers: vec![(default_worker, 0)],
+                        acknowledgement_workers: VecDeque::new(),
+                    };
+                    routes.insert(connection, route);
+                }
+                deliver(default_worker, event);
+            }
+            Event::TerminalClosed { connection } if routes.contains_key(&connection) => {
+                for (worker, _) in routes.remove(&connection).into_iter().flat_map(|it| it.workers)
+                {
+                    deliver(worker, Event::TerminalClosed { connection });
+                }
+            }
+            Event::TerminalFrame { connection, ref frame, queue_delay } => {
+                let Some(route) = routes.get_mut(&connection) else {
+                    return deliver(default_worker, event);
+                };
+                let Route { terminal, cell, .. } = *route;
+                // The home of a roaming account is on another satellite, which any worker can call.
+                let select_worker = |home: CellId| {
+                    let get_zone = |cell: CellId| cell.get_centre_cell(layout.zone_resolution);
+                    (get_zone(home) == get_zone(cell)).then(|| home.select_worker(layout))
+                };
+                let select_token_worker = |token: &Token| {
+                    select_worker(cipher.decrypt_session(token.session_id)?.account.cell)
+                };
+                let worker = match frame {
+                    ClientFrame::Request { request, .. } => {
+                        request.token.as_ref().and_then(select_token_worker)
+                    }
+                    ClientFrame::Subscribe { token, .. } | ClientFrame::Probe { token } => {
+                        select_token_worker(token)
+                    }
+                    ClientFrame::WatchLease { cell } => select_worker(*cell),
+                    ClientFrame::Acknowledge => route.acknowledgement_workers.pop_front(),
+                    // A worker ignores the id of a stream that it does not have.
+                    ClientFrame::Ping
+                    | ClientFrame::Unsubscribe { .. }
+                    | ClientFrame::AddCredit { .. }
+                    | ClientFrame::ReportCursor { .. } => {
+                        for (worker, ping_count) in &mut route.workers {
+                            *ping_count += u32::from(*frame == ClientFrame::Ping);
+                            let frame = frame.clone();
+                            deliver(
+                                *worker,
+                                Event::TerminalFrame { connection, frame, queue_delay },
+                            );
+                        }
+                        return;
+                    }
+                };
+                let worker = worker.unwrap_or(default_worker);
+                if route.workers.iter().all(|(other, _)| *other != worker) {
+                    route.workers.push((worker, 0));
+                    let unacknowledged_bytes = route.unacknowledged_bytes.clone();
+                    deliver(
+                        worker,
+                        Event::TerminalConnected {
+                            connection,
+                            terminal,
+                            cell,
+                            unacknowledged_bytes,
+                        },
+                    );
+                }
+                deliver(worker, event);
+            }
+            event => deliver(default_worker, event),
+        }
+    }
+
+    /// Returns whether the terminal gets this `frame` of `worker`. It gets a pong once all its workers
+    /// have sent one, so that it leaves a satellite on which one of them is blocked.
+    pub(super) fn route_reply(
+        &mut self,
+        worker: u8,
+        connection: ConnectionId,
+        frame: &ServerFrame,
+    ) -> bool {
+        match frame {
+            ServerFrame::Pong => self.routes.get_mut(&connection).is_none_or(|route| {
+                let previous_count = route.count_unanswered_pings();
+                for (_, ping_count) in route.workers.iter_mut().filter(|it| it.0 == worker) {
+                    *ping_count = ping_count.saturating_sub(1);
+                }
+                route.count_unanswered_pings() < previous_count
+            }),
+            ServerFrame::AcknowledgementRequest => {
+                if let Some(route) = self.routes.get_mut(&connection) {
+                    route.acknowledgement_workers.push_back(worker);
+                }
+                true
+            }
+            _ => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use zimra_orbit::Location;
+    use zimra_protocol::api::{AccountRequest, Request};
+    use zimra_protocol::{AccountKey, SessionKey};
+
+    use super::*;
+
+    const CONNECTION: ConnectionId = ConnectionId(1);
+    const LAYOUT: WorkerLayout =
+        WorkerLayout { worker_count: 4, zone_resolution: 3, has_worker_table: true };
+    const DELHI: &str = "28.47,77.2";
+    const MUMBAI: &str = "19.07,72.88";
+
+    /// Returns a cell of `worker` in the divided zone of `location`.
+    fn find_cell(location: &str, worker: u8) -> CellId {
+        let zone = location.parse::<Location>().unwrap().to_cell().get_centre_cell(3);
+        let mut cells = (0..7).map(|digit| CellId(zone.0 + digit));
+        cells.find(|cell| cell.select_worker(LAYOUT) == worker).unwrap()
+    }
+
+    fn create_token(cell: CellId) -> Token {
+        let session = SessionKey { account: AccountKey { cell, index: 0 }, number: 0 };
+        let session_id = IdCipher::new([1; 16]).encrypt_session(session);
+        Token { session_id, secret: Default::default() }
+    }
+
+    fn create_request(token: Option<Token>) -> ClientFrame {
+        let operation = AccountRequest::ListSessions.into();
+        let request = Request { token, idempotency_key: None, operation };
+        ClientFrame::Request { id: 1, request, elapsed_ms: 0 }
+    }
+
+    fn list_workers(routes: &mut Routes, event: Event) -> Vec<u8> {
+        let mut workers = Vec::new();
+        routes.route_event(event, |worker, _| workers.push(worker));
+        workers
+    }
+
+    fn create_event(frame: ClientFrame) -> Event {
+        Event::TerminalFrame { connection: CONNECTION, frame, queue_delay: Duration::ZERO }
+    }
+
+    /// Connects a terminal in Delhi to worker 0, and sends a request for a cell of worker 2.
+    fn connect_terminal() -> Routes {
+        let count = SharedCount::default();
+        let create_connected_event = || Event::TerminalConnected {
+            connection: CONNECTION,
+            terminal: 7,
+            cell: find_cell(DELHI, 0),
+            unacknowledged_bytes: count.clone(),
+        };
+        let mut routes = Routes::new(0, LAYOUT, IdCipher::new([1; 16]));
+        assert_eq!(list_workers(&mut routes, create_connected_event()), [0]);
+        let create_event = || create_event(create_request(Some(create_token(find_cell(DELHI, 2)))));
+        let mut events = Vec::new();
+        routes.route_event(create_event(), |worker, event| events.push((worker, event)));
+        assert_eq!(events, [(2, create_connected_event()), (2, create_event())]);
+        routes
+    }
+
+    #[test]
+    fn frames_of_the_zone_reach_the_workers_of_their_cells() {
+        let (mut routes, cell) = (connect_terminal(), find_cell(DELHI, 2));
+        let token = create_token(cell);
+        let subscription = ClientFrame::Subscribe {
+            id: 2,
+            token,
+            since: None,
+            is_resumed: false,
+            credit_bytes: 1,
+            backlog_limit: None,
+        };
+        for (frame, expected_workers) in [
+            (create_request(Some(token)), &[2][..]),
+            (subscription, &[2]),
+            (ClientFrame::Probe { token }, &[2]),
+            (ClientFrame::WatchLease { cell }, &[2]),
+            (create_request(None), &[0]),
+            (create_request(Some(create_token(find_cell(MUMBAI, 3)))), &[0]),
+            (ClientFrame::AddCredit { id: 2, credit_bytes: 1 }, &[0, 2]),
+            (ClientFrame::Unsubscribe { id: 2 }, &[0, 2]),
+        ] {
+            let workers = list_workers(&mut routes, create_event(frame.clone()));
+            assert_eq!(workers, expected_workers, "{frame:?}");
+        }
+        let closure = Event::TerminalClosed { connection: CONNECTION };
+        assert_eq!(list_workers(&mut routes, closure), [0, 2]);
+        assert!(routes.routes.is_empty());
+    }
+
+    #[test]
+    fn each_ping_gets_one_pong_after_all_workers_have_answered_it() {
+        let mut routes = connect_terminal();
+        for _ in 0..2 {
+            assert_eq!(list_workers(&mut routes, create_event(ClientFrame::Ping)), [0, 2]);
+        }
+        let are_sent =
+            [0, 0, 2, 2].map(|worker| routes.route_reply(worker, CONNECTION, &ServerFrame::Pong));
+        assert_eq!(are_sent, [false, false, true, true]);
+    }
+
+    #[test]
+    fn acknowledgements_return_to_the_workers_that_asked() {
+        let mut routes = connect_terminal();
+        for worker in [2, 0, 2] {
+            assert!(routes.route_reply(worker, CONNECTION, &ServerFrame::AcknowledgementRequest));
+        }
+        let workers =
+            [(); 3].map(|()| list_workers(&mut routes, create_event(ClientFrame::Acknowledge)));
+        assert_eq!(workers, [[2], [0], [2]]);
+    }
+}
