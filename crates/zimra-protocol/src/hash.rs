@@ -8,6 +8,9 @@ use crate::codec;
 /// 2^64 divided by the golden ratio.
 pub const GOLDEN_RATIO_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// A hashed value of up to this size needs no allocation.
+const SHORT_ENCODING_BYTES: usize = 128;
+
 /// Returns the first `N` bytes of the SHA-256 hash of `bytes`.
 pub fn hash_bytes<const N: usize>(bytes: &[u8]) -> [u8; N] {
     let digest = Sha256::digest(bytes);
@@ -16,7 +19,10 @@ pub fn hash_bytes<const N: usize>(bytes: &[u8]) -> [u8; N] {
 
 /// Returns the first `N` bytes of the SHA-256 hash of the encoding of `value`.
 pub fn hash_value<const N: usize>(value: &impl Serialize) -> [u8; N] {
-    hash_bytes(&codec::encode(value))
+    match postcard::to_slice(value, &mut [0; SHORT_ENCODING_BYTES]) {
+        Ok(encoding) => hash_bytes(encoding),
+        Err(_) => hash_bytes(&codec::encode(value)),
+    }
 }
 
 /// The name and value of an optional field that a later release appends to a hashed tuple. It adds no

@@ -57,6 +57,15 @@ pub(crate) struct Entry {
     pub(crate) payload: Payload,
 }
 
+impl Entry {
+    pub(crate) fn get_command(&self) -> Option<&Bytes> {
+        match &self.payload {
+            Payload::Command(command) => Some(command),
+            Payload::Empty | Payload::Membership(_) => None,
+        }
+    }
+}
+
 struct Slot {
     entry: Entry,
     /// The total size of all earlier entries, compacted ones included.
@@ -110,10 +119,7 @@ impl Log {
     }
 
     pub(crate) fn get_command(&self, index: u64) -> Option<&Bytes> {
-        match &self.get_entry(index)?.payload {
-            Payload::Command(command) => Some(command),
-            Payload::Empty | Payload::Membership(_) => None,
-        }
+        self.get_entry(index)?.get_command()
     }
 
     pub(crate) fn get_position(&self, index: u64) -> Option<Position> {
@@ -154,6 +160,8 @@ impl Log {
         self.slots
             .range((index - self.start.index) as usize..)
             .take_while(|slot| slot.offset_bytes - first_slot.offset_bytes < MAX_BATCH_BYTES)
+            // Every caller encodes the commands, which have left the cache unless they are new.
+            .inspect(|slot| _ = slot.entry.get_command().map(|it| prefetch_value(&it[..])))
             .map(|slot| slot.entry.clone())
             .collect()
     }

@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::codec::{self, DecodeError};
 use zimra_protocol::{GroupId, StateMachine};
 
-use crate::log::{Entry, Log, Payload, Position, Term};
+use crate::log::{Entry, Log, Position, Term};
 use crate::message::CheckpointHeader;
 use crate::tombstones::History;
 
 const RECORD_VERSION: u8 = 1;
+
+/// A log may reach this multiple of its checkpoint. A lower value saves disk space and costs CPU time.
+pub(crate) const LOG_TO_CHECKPOINT_RATIO: u64 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -95,10 +98,7 @@ pub(crate) fn validate_entries<M: StateMachine>(
     group: GroupId,
     entries: &[Entry],
 ) -> Result<(), DecodeError> {
-    entries.iter().try_for_each(|entry| match &entry.payload {
-        Payload::Command(command) => M::validate_command(group, command),
-        Payload::Empty | Payload::Membership(_) => Ok(()),
-    })
+    entries.iter().filter_map(Entry::get_command).try_for_each(|it| M::validate_command(group, it))
 }
 
 /// Returns the highest term in a group's `payloads`, and what they store.

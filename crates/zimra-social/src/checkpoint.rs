@@ -5,6 +5,8 @@
 //! number and one entry. An entry is never split, so no single value may grow without bound.
 //! Equal states give equal chunks, whatever the layout of their pages.
 
+use std::mem;
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +15,8 @@ use zimra_protocol::codec::{self, DecodeError};
 /// Changes with the number of an existing section and with the encoding of any entry.
 const FORMAT_VERSION: u8 = 1;
 const CHUNK_BYTES: usize = 64 * 1024;
+/// The allocator's next size class, which has room for the entry that fills a chunk.
+const CHUNK_CAPACITY_BYTES: usize = CHUNK_BYTES + CHUNK_BYTES / 4;
 
 /// Appends a section's next entry to the buffer, or returns `false` if there is none.
 pub(crate) type Encoder = Box<dyn FnMut(&mut Vec<u8>) -> bool + Send>;
@@ -141,9 +145,12 @@ pub(crate) fn take_checkpoint(state: &dyn Checkpoint) -> impl Iterator<Item = By
     let mut encoders = Vec::new();
     state.collect_encoders(&mut encoders);
     let mut encoders = (0..=u8::MAX).zip(encoders).peekable();
+    let mut capacity_bytes = 0;
     std::iter::from_fn(move || {
         encoders.peek()?;
-        let mut chunk = vec![FORMAT_VERSION];
+        // Most cells need one short chunk. After a full one, growing the next would copy it.
+        let mut chunk = Vec::with_capacity(mem::replace(&mut capacity_bytes, CHUNK_CAPACITY_BYTES));
+        chunk.push(FORMAT_VERSION);
         while chunk.len() < CHUNK_BYTES
             && let Some((section_number, encode_next)) = encoders.peek_mut()
         {

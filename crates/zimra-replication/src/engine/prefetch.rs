@@ -2,7 +2,7 @@
 //!
 //! A busy worker has hundreds of groups, and a frame commits about one command in each of dozens.
 
-use zimra_protocol::prefetch::{PrefetchBatch, prefetch_value, prefetch_values};
+use zimra_protocol::prefetch::{PrefetchBatch, prefetch_values};
 use zimra_protocol::{GroupId, StateMachine};
 
 use super::Engine;
@@ -56,9 +56,6 @@ impl<M: StateMachine> Engine<M> {
             if let Some(replica) = self.replicas.get(&group) {
                 replica.collect_unprefetched(index, &mut commands);
             }
-        }
-        for (_, command) in &commands {
-            prefetch_value(*command);
         }
         if !commands.is_empty() {
             M::prefetch_commands(&commands);

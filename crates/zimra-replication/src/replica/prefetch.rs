@@ -28,7 +28,7 @@ impl<M: StateMachine> Replica<M> {
         M::prefetch_commands(&commands);
     }
 
-    /// Adds the next commands up to `last_index` to `commands`, as far as they fit.
+    /// Adds the next commands up to `last_index` to `commands`, as far as they fit, and starts loading them.
     pub(crate) fn collect_unprefetched<'a>(
         &'a self,
         last_index: u64,
@@ -38,7 +38,8 @@ impl<M: StateMachine> Replica<M> {
         let first_index = self.prefetched_index.get().max(self.commit.index) + 1;
         let count = PREFETCH_BATCH_LENGTH.min(commands.inline_size() - commands.len());
         for index in (first_index..=last_index.min(self.log.get_last().index)).take(count) {
-            commands.extend(self.log.get_command(index).map(|command| (state, &command[..])));
+            let command = self.log.get_command(index);
+            commands.extend(command.map(|command| (state, prefetch_value(&command[..]))));
             self.prefetched_index.set(index);
         }
     }

@@ -10,13 +10,10 @@ use crate::context::Context;
 use crate::log::{Log, Position, Term};
 use crate::membership::Membership;
 use crate::message::{CheckpointHeader, GroupMessage};
-use crate::record::{Record, StoredReplica};
+use crate::record::{LOG_TO_CHECKPOINT_RATIO, Record, StoredReplica};
 
 /// An estimate of what the write-ahead log adds to each record.
 const RECORD_OVERHEAD_BYTES: u64 = 32;
-
-/// A log may reach this multiple of its checkpoint. A lower value saves disk space and costs CPU time.
-const LOG_TO_CHECKPOINT_RATIO: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Storage {

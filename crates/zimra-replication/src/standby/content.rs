@@ -1,18 +1,24 @@
 //! [`StandbyContent`]: a copy in its encoded form, which takes far less memory than its state.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use zimra_protocol::codec::DecodeError;
+use zimra_protocol::prefetch::{PREFETCH_BATCH_LENGTH, PrefetchBatch};
 use zimra_protocol::{GroupId, StateMachine};
 
 use crate::log::{Entry, Payload, Position};
 use crate::membership::Membership;
 use crate::message::CheckpointHeader;
-use crate::record::Record;
+use crate::record::{LOG_TO_CHECKPOINT_RATIO, Record, validate_entries};
 
 /// The memory that a batch takes beside its record.
 const BATCH_OVERHEAD_BYTES: u64 = 80;
 /// Entries up to this size, or up to half of the checkpoint's, start no compaction.
 const MIN_COMPACTION_BYTES: u64 = 16 << 10;
+/// A compaction decodes and encodes the whole state. So for this long after one, the entries may grow
+/// as large as a voter's log.
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(30);
 
 /// An encoded state. The default one is empty, and precedes every other.
 #[derive(Clone, Default)]
@@ -95,9 +101,14 @@ impl StandbyContent {
         self.checkpoint.count_bytes() + self.batch_bytes
     }
 
-    pub(super) fn is_compaction_due(&self) -> bool {
-        self.batch_bytes > MIN_COMPACTION_BYTES
-            && self.batch_bytes > self.checkpoint.count_bytes() / 2
+    pub(super) fn is_compaction_due(&self, checkpoint_age: Duration) -> bool {
+        let checkpoint_bytes = self.checkpoint.count_bytes();
+        let limit_bytes = if checkpoint_age < COMPACTION_INTERVAL {
+            checkpoint_bytes * LOG_TO_CHECKPOINT_RATIO
+        } else {
+            checkpoint_bytes / 2
+        };
+        self.batch_bytes > limit_bytes.max(MIN_COMPACTION_BYTES)
     }
 
     /// Replaces the batches that `checkpoint` covers. Returns false if it ends at none of them.
@@ -122,15 +133,16 @@ impl StandbyContent {
         self.checkpoint.chunks.iter().try_for_each(|chunk| state.load_chunk(chunk))?;
         for (_, record) in self.batches {
             let Record::Entries { entries, .. } = Record::decode(&record)? else { continue };
-            for entry in entries {
-                if let Payload::Command(command) = entry.payload {
-                    M::validate_command(group, &command)?;
-                    state.apply_command(&command);
-                }
+            validate_entries::<M>(group, &entries)?;
+            for batch in entries.chunks(PREFETCH_BATCH_LENGTH) {
+                let commands = batch.iter().filter_map(Entry::get_command);
+                M::prefetch_commands(&PrefetchBatch::from_iter(
+                    commands.clone().map(|command| (&state, &command[..])),
+                ));
+                commands.for_each(|command| _ = state.apply_command(command));
             }
         }
-        // An encoder's buffer has spare capacity.
-        let chunks = state.take_checkpoint().map(|chunk| Bytes::copy_from_slice(&chunk)).collect();
+        let chunks = state.take_checkpoint().collect();
         let header = CheckpointHeader { position, membership: self.membership };
         Ok((state, StandbyCheckpoint { header, chunks }))
     }
@@ -150,6 +162,18 @@ mod tests {
         let entries = vec![Entry { term: 2, payload: Payload::Empty }];
         let previous = Position { term: 2, index: index - 1 };
         Record::Entries { previous, entries, commit_index: index }
+    }
+
+    #[test]
+    fn entries_outgrow_half_of_a_checkpoint_only_while_it_is_new() {
+        let build_bytes = || Bytes::from(vec![0; 2 * MIN_COMPACTION_BYTES as usize]);
+        let mut content = StandbyContent::new(CheckpointHeader::default());
+        content.checkpoint.chunks.push(build_bytes());
+        let mut push_batch = || {
+            content.push_batch(Position::default(), build_bytes());
+            [Duration::ZERO, COMPACTION_INTERVAL].map(|age| content.is_compaction_due(age))
+        };
+        assert_eq!([(); 3].map(|()| push_batch()), [[false, true], [false, true], [true, true]]);
     }
 
     #[test]

@@ -48,6 +48,8 @@ struct StandbyCopy {
     rewrite: Rewrite,
     is_rewrite_requested: bool,
     last_batch_number: u64,
+    /// When this process last compacted the copy.
+    compacted_at: Option<MonotonicTime>,
     /// When a holder last continued the copy, or the process started.
     fed_at: MonotonicTime,
     /// When it last had every entry that its holder had committed.
@@ -118,14 +120,13 @@ impl StandbyCopy {
             let index = own.index + entries.len() as u64;
             self.content.iter_mut().for_each(|it| it.apply_memberships(&entries));
             let record = Record::Entries { previous: own, entries, commit_index: index }.encode();
-            let record = Bytes::copy_from_slice(&record);
             self.write_payload(context, key, record.clone());
             self.content
                 .iter_mut()
                 .for_each(|it| it.push_batch(Position { term, index }, record.clone()));
             self.installation = None;
-            self.start_due_rewrite(context, key);
         }
+        self.start_due_rewrite(context, key);
         true
     }
 
@@ -167,9 +168,10 @@ impl StandbyCopy {
 
     /// Only a compaction removes deleted text, so a rewrite begins with one if there are entries.
     fn start_due_rewrite<M: StateMachine>(&mut self, context: &mut Context<M>, key: GroupId) {
+        let age = self.compacted_at.map_or(Duration::MAX, |time| context.now - time);
         if let (Some(content), None, Rewrite::Idle) =
             (&self.content, &self.installation, self.rewrite)
-            && (std::mem::take(&mut self.is_rewrite_requested) || content.is_compaction_due())
+            && (std::mem::take(&mut self.is_rewrite_requested) || content.is_compaction_due(age))
         {
             if content.batches.is_empty() {
                 self.start_writing(context, key);
@@ -343,7 +345,7 @@ impl StandbyStore {
     ) {
         let Some(copy) = self.copies.get_mut(&key) else { return };
         if let (Rewrite::Compacting, Some(content)) = (copy.rewrite, &mut copy.content) {
-            copy.rewrite = Rewrite::Idle;
+            (copy.rewrite, copy.compacted_at) = (Rewrite::Idle, Some(context.now));
             if checkpoint.is_some_and(|checkpoint| content.replace_checkpoint(checkpoint)) {
                 copy.start_writing(context, key);
             }

@@ -1,7 +1,7 @@
 //! [`Archiver`]: moves the old records of a worker's cells to the archive.
 //!
-//! A lease is shorter than the time between two batches of a small cell, so the archiver remembers
-//! nothing: what is due follows from the cell's state and the wall clock. Each shard has its own
+//! A lease is shorter than the time between two batches of a small cell, so the archiver needs no
+//! memory: what is due follows from the cell's state and the wall clock. Each shard has its own
 //! phase, so its partitions share connections and the fleet's work is spread evenly.
 
 use std::cell::{Cell, RefCell};
@@ -20,7 +20,8 @@ use zimra_config::ClusterConfig;
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, Timestamp, WorkClass};
 use zimra_social::CellState;
 use zimra_social::streams::{
-    Manifest, Partition, ReplaceHolder, SealBatch, TrimAcknowledgedBatch, TrimBatch,
+    BatchPlan, Manifest, Partition, ReplaceHolder, SealBatch, StreamId, TrimAcknowledgedBatch,
+    TrimBatch,
 };
 
 use super::calls::{BACKGROUND_OPTIONS, WriteBatch, call_holder};
@@ -59,6 +60,8 @@ pub(super) struct Archiver {
     /// The partitions whose inspection is queued or running. Its end drops the waiters' senders.
     busy_partitions: RefCell<BTreeMap<PartitionId, Vec<oneshot::Sender<()>>>>,
     runner_count: Cell<usize>,
+    /// The stream at which each oversized tail's last batch ended. Only speed depends on it.
+    sweep_positions: RefCell<BTreeMap<PartitionId, StreamId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +90,7 @@ pub(crate) fn handle_lease_acquired(service: &Service, cell: CellId) {
 pub(crate) fn handle_lease_released(service: &Service, cell: CellId) {
     let (archiver, now) = (&service.archive.archiver, service.host.get_time().monotonic);
     archiver.held_cells.borrow_mut().remove(&cell);
+    archiver.sweep_positions.borrow_mut().retain(|partition, _| partition.cell != cell);
     let mut released = archiver.released_partitions.borrow_mut();
     while released.pop_front_if(|(_, end)| *end <= now).is_some() {}
     // They are copied, because this satellite may delete its replica before the reporting ends.
@@ -323,24 +327,13 @@ async fn plan_due_batch(
     id: PartitionId,
     is_any_size_due: bool,
 ) -> Result<Option<(Manifest, bool)>, Error> {
-    let now = service.host.get_time().wall;
-    let age = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
-        Duration::ZERO
+    let plan = if get_partition(service, id)?.tail_bytes > MAX_TAIL_BYTES {
+        continue_sweep(service, id).await?
     } else {
-        Duration::from_secs(service.cluster.archive_tail_age_s.into())
+        let age = Duration::from_secs(service.cluster.archive_tail_age_s.into());
+        plan_batch(service, id, age, None).await?
     };
-    // A record from the future comes from a wrong clock, and must not hold back its stream.
-    let recent = now - age..now + age;
     let read_cell = || service.host.read_cell(id.cell);
-    let mut plan = read_cell()?.streams.start_plan(id.number, now);
-    // The partitions of a shard are due together, so each step waits until the worker has time.
-    loop {
-        service.host.admit_work(WorkClass::Background, id.cell).await?;
-        if !read_cell()?.streams.extend_plan(&mut plan, &recent) {
-            break;
-        }
-        service.sleep_for(Duration::ZERO).await;
-    }
     let account_bytes = read_cell()?.get_account_count() as usize * BATCH_BYTES_PER_ACCOUNT;
     let due_bytes = if is_any_size_due { 1 } else { account_bytes.max(MIN_DUE_BYTES) };
     // The first batch after a forced recovery tells the holders which batches are lost.
@@ -351,6 +344,43 @@ async fn plan_due_batch(
         || plan.manifest.ranges.iter().any(|range| range.stream.is_media())
         || follows_recovery;
     Ok(is_due.then_some((plan.manifest, plan.is_full)))
+}
+
+/// Plans a batch of any age that starts where the last one ended. Archiving costs the most for each
+/// stream of a batch, and a stream that waits for a whole sweep has gathered the most records.
+async fn continue_sweep(service: &Service, id: PartitionId) -> Result<BatchPlan, Error> {
+    let positions = &service.archive.archiver.sweep_positions;
+    let first_stream = positions.borrow_mut().remove(&id);
+    let mut plan = plan_batch(service, id, Duration::ZERO, first_stream).await?;
+    if first_stream.is_some() && !plan.is_full {
+        plan = plan_batch(service, id, Duration::ZERO, None).await?;
+    }
+    positions.borrow_mut().extend(plan.manifest.ranges.last().map(|range| (id, range.stream)));
+    Ok(plan)
+}
+
+/// Plans a batch of the records that have `age`, in the streams from `first_stream` on.
+async fn plan_batch(
+    service: &Service,
+    id: PartitionId,
+    age: Duration,
+    first_stream: Option<StreamId>,
+) -> Result<BatchPlan, Error> {
+    let now = service.host.get_time().wall;
+    // A record from the future comes from a wrong clock, and must not hold back its stream.
+    let recent = now - age..now + age;
+    let mut plan = service.host.read_cell(id.cell)?.streams.start_plan(id.number, now);
+    if let Some(stream) = first_stream {
+        plan.skip_streams(stream);
+    }
+    // The partitions of a shard are due together, so each step waits until the worker has time.
+    loop {
+        service.host.admit_work(WorkClass::Background, id.cell).await?;
+        if !service.host.read_cell(id.cell)?.streams.extend_plan(&mut plan, &recent) {
+            return Ok(plan);
+        }
+        service.sleep_for(Duration::ZERO).await;
+    }
 }
 
 /// Sends the sealed batch, if there is one, to the three holders, and trims it once two have synced it.

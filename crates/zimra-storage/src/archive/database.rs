@@ -25,8 +25,9 @@ use crate::log::{SegmentLog, find_damaged_segment};
 use crate::{Snapshot, StorageError};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
-/// A read visits fewer tables with a larger memtable, but every satellite keeps one in memory. So it
-/// grows beyond `MIN_MEMTABLE_BYTES` only for `MEMTABLE_GROWTH_DURATION` after the last flush.
+/// A larger memtable saves compactions, but every satellite keeps one in memory. So it grows beyond
+/// `MIN_MEMTABLE_BYTES` only for `MEMTABLE_GROWTH_DURATION` after the last flush. It may have this size
+/// at the end of that time, twice as much after half of it, and so on up to the size of a table.
 const MEMTABLE_BYTES: u64 = 1536 * 1024;
 pub(super) const MIN_MEMTABLE_BYTES: u64 = MEMTABLE_BYTES / 4;
 const MEMTABLE_GROWTH_DURATION: Duration = Duration::from_secs(20);
@@ -218,8 +219,11 @@ impl Database {
     }
 
     pub(super) fn needs_flush(&self) -> bool {
-        let is_young = self.lock_creation_time().elapsed() < MEMTABLE_GROWTH_DURATION;
-        let limit_bytes = if is_young { MEMTABLE_BYTES } else { MIN_MEMTABLE_BYTES };
+        let factor = MEMTABLE_GROWTH_DURATION.div_duration_f64(self.lock_creation_time().elapsed());
+        let limit_bytes = match factor {
+            ..=1.0 => MIN_MEMTABLE_BYTES,
+            _ => tables::TABLE_BYTES.min((MEMTABLE_BYTES as f64 * factor) as u64),
+        };
         self.tree.active_memtable().size() > limit_bytes
     }
 
@@ -329,7 +333,13 @@ mod tests {
         assert!(database.flush_memtable().is_ok());
         write_entries(&database, MIN_MEMTABLE_BYTES);
         assert!(!database.needs_flush());
-        write_entries(&database, MEMTABLE_BYTES - MIN_MEMTABLE_BYTES);
+        write_entries(&database, 2 * MEMTABLE_BYTES - MIN_MEMTABLE_BYTES);
+        *database.lock_creation_time() = Instant::now();
+        assert!(!database.needs_flush());
+        *database.lock_creation_time() -= MEMTABLE_GROWTH_DURATION / 2;
+        assert!(database.needs_flush());
+        write_entries(&database, tables::TABLE_BYTES - 2 * MEMTABLE_BYTES);
+        *database.lock_creation_time() = Instant::now();
         assert!(database.needs_flush());
     }
 
