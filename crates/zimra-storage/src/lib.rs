@@ -9,6 +9,7 @@ mod archive;
 mod directory;
 mod error;
 mod log;
+mod mapped_file;
 mod media;
 mod purge_timer;
 mod slots;

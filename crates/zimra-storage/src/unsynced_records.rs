@@ -3,9 +3,7 @@
 //! The file is mapped into memory, so a write is a copy without a system call. It is never synced, and any
 //! slot may be old or damaged. So a record must stay true for ever, and its loss must be safe.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::fs;
 use std::sync::Mutex;
 
 use memmap2::MmapMut;
@@ -13,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::{GroupId, LogRecord, codec};
 
 use crate::SatelliteDirectory;
+use crate::mapped_file::map_new_content;
 
 const FILE_NAME: &str = "wal.unsynced";
 /// A slot has a CRC-32 of its other bytes, an encoded [`LogRecord`] and zeros.
@@ -39,7 +38,7 @@ impl UnsyncedRecords {
         let content = fs::read(&path).unwrap_or_default();
         let stored = content.chunks_exact(SLOT_BYTES).filter_map(decode_slot);
         let stored = Vec::from_iter(stored.filter(|record| groups.contains(&record.group)));
-        let memory = map_empty_file(&path).inspect_err(
+        let memory = map_new_content(&path, &vec![0; SLOT_COUNT * SLOT_BYTES]).inspect_err(
             |error| tracing::warn!(%error, path = %path.display(), "cannot map a file"),
         );
         let create_slots = |memory| Slots { memory, owners: FxHashMap::default(), write_count: 0 };
@@ -74,16 +73,6 @@ impl Slots {
         self.owners.insert(group, (index, self.write_count));
         index
     }
-}
-
-/// Writing the zeros allocates the blocks, so that a full disk fails here and not in a page fault.
-#[expect(unsafe_code, reason = "a mapped file")]
-fn map_empty_file(path: &Path) -> io::Result<MmapMut> {
-    let mut file =
-        File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    file.write_all(&vec![0; SLOT_COUNT * SLOT_BYTES])?;
-    // SAFETY: the lock of the satellite's directory keeps other processes from changing the file.
-    unsafe { MmapMut::map_mut(&file) }
 }
 
 fn encode_slot(record: &LogRecord) -> Option<[u8; SLOT_BYTES]> {

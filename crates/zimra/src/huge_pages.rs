@@ -28,8 +28,9 @@ const MAX_RESERVE_PAGE_COUNT: usize = 8;
 const RETAINED_SHARE_DIVISOR: usize = 8;
 /// More is returned once it has stayed free for this long, so a recurring buffer is not mapped anew.
 const EXCESS_TIMEOUT: Duration = Duration::from_secs(1);
-const IDLE_HEAP_BYTES: usize = 8 * MIB;
-const IDLE_HEAP_INTERVAL: Duration = Duration::from_secs(5);
+/// Below this load, a process is sampled only once in `IDLE_INTERVAL`.
+const IDLE_LOAD_CORES: f64 = 0.01;
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 const SMALL_HEAP_INTERVAL: Duration = Duration::from_secs(1);
 const LARGE_HEAP_INTERVAL: Duration = Duration::from_millis(100);
 /// The `dirty_decay_ms` of -1, at which jemalloc returns no memory.
@@ -51,6 +52,12 @@ fn maintain_arenas() -> Result<Infallible> {
     let (mut arenas, mut meter) = (Vec::new(), LoadMeter::new(Instant::now(), read_cpu_time()?));
     loop {
         meter.record_sample(Instant::now(), read_cpu_time()?);
+        let had_large_arena = arenas.iter().any(|arena: &Arena| arena.is_large);
+        // Gathering the allocator's statistics would be most of an idle satellite's work.
+        if !meter.is_busy && !had_large_arena {
+            thread::sleep(if meter.is_idle { IDLE_INTERVAL } else { SMALL_HEAP_INTERVAL });
+            continue;
+        }
         epoch::advance()?;
         let new_indexes = arenas.len() as u32..tikv_jemalloc_ctl::arenas::narenas::read()?;
         arenas.extend(new_indexes.map(|index| Arena {
@@ -58,19 +65,13 @@ fn maintain_arenas() -> Result<Infallible> {
             is_large: false,
             excess_start: None,
         }));
-        let had_large_arena = arenas.iter().any(|arena| arena.is_large);
-        let used_bytes =
-            arenas.iter_mut().map(|it| it.maintain(meter.is_busy)).sum::<Result<usize>>()?;
+        arenas.iter_mut().try_for_each(|arena| arena.maintain(meter.is_busy))?;
         let has_large_arena = arenas.iter().any(|arena| arena.is_large);
         if had_large_arena && !has_large_arena {
             // The kernel would refill every former huge page in which one small page is still used.
             disable_transparent_huge_pages(true)?;
         }
-        thread::sleep(match used_bytes {
-            _ if has_large_arena => LARGE_HEAP_INTERVAL,
-            ..IDLE_HEAP_BYTES => IDLE_HEAP_INTERVAL,
-            _ => SMALL_HEAP_INTERVAL,
-        });
+        thread::sleep(if has_large_arena { LARGE_HEAP_INTERVAL } else { SMALL_HEAP_INTERVAL });
     }
 }
 
@@ -82,11 +83,12 @@ struct LoadMeter {
     sampled_at: Instant,
     cpu_time: Duration,
     is_busy: bool,
+    is_idle: bool,
 }
 
 impl LoadMeter {
     fn new(now: Instant, cpu_time: Duration) -> Self {
-        Self { sampled_at: now, cpu_time, is_busy: false }
+        Self { sampled_at: now, cpu_time, is_busy: false, is_idle: false }
     }
 
     fn record_sample(&mut self, now: Instant, cpu_time: Duration) {
@@ -94,7 +96,8 @@ impl LoadMeter {
         if interval >= SMALL_HEAP_INTERVAL {
             let load_cores = (cpu_time - self.cpu_time).div_duration_f64(interval);
             let is_busy = load_cores >= BUSY_LOAD_CORES / if self.is_busy { 4.0 } else { 1.0 };
-            *self = Self { sampled_at: now, cpu_time, is_busy };
+            *self =
+                Self { sampled_at: now, cpu_time, is_busy, is_idle: load_cores < IDLE_LOAD_CORES };
         }
     }
 }
@@ -107,8 +110,8 @@ struct Arena {
 }
 
 impl Arena {
-    /// Refills the reserve if the arena is large, and returns its bytes in use.
-    fn maintain(&mut self, is_busy: bool) -> Result<usize> {
+    /// Refills the reserve if the arena is large.
+    fn maintain(&mut self, is_busy: bool) -> Result<()> {
         let used_bytes = self.measure_bytes("pactive");
         let was_large = self.is_large;
         self.is_large = is_busy && used_bytes >= LARGE_ARENA_BYTES / if was_large { 2 } else { 1 };
@@ -131,7 +134,7 @@ impl Arena {
             self.set_decay_ms(0)?;
             self.set_decay_ms("opt.dirty_decay_ms\0".name().read()?)?;
         }
-        Ok(used_bytes)
+        Ok(())
     }
 
     /// Allocates, maps and frees the reserve. If it is still unused, that maps nothing new.

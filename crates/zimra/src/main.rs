@@ -71,11 +71,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let command = Command::try_parse();
     // A debug build has too much code, and a failure only costs speed.
     if !cfg!(debug_assertions) {
-        _ = code_pages::collapse_code();
+        let precedes_satellites = match &command {
+            Ok(command) => matches!(command, Command::Up(_)),
+            Err(error) => error.kind() == clap::error::ErrorKind::DisplayVersion,
+        };
+        _ = code_pages::map_huge_pages(precedes_satellites);
     }
-    run_command(Command::parse()).unwrap_or_else(|error| {
+    run_command(command.unwrap_or_else(|error| error.exit())).unwrap_or_else(|error| {
         // A reader such as `head` has closed the standard output. Any other write has a context.
         let io_error = error.chain().next().and_then(|it| it.downcast_ref::<io::Error>());
         if io_error.is_none_or(|it| it.kind() != io::ErrorKind::BrokenPipe) {

@@ -25,9 +25,8 @@ use crate::log::{SegmentLog, find_damaged_segment};
 use crate::{Snapshot, StorageError};
 
 pub(super) const TREE_DIRECTORY: &str = "tree";
-/// A larger memtable saves compactions, but every satellite keeps one in memory. So it grows beyond
-/// `MIN_MEMTABLE_BYTES` only for `MEMTABLE_GROWTH_DURATION` after the last flush. It may have this size
-/// at the end of that time, twice as much after half of it, and so on up to the size of a table.
+/// A read visits fewer tables with a larger memtable, but every satellite keeps one in memory. So it
+/// grows beyond `MIN_MEMTABLE_BYTES` only for `MEMTABLE_GROWTH_DURATION` after the last flush.
 const MEMTABLE_BYTES: u64 = 1536 * 1024;
 pub(super) const MIN_MEMTABLE_BYTES: u64 = MEMTABLE_BYTES / 4;
 const MEMTABLE_GROWTH_DURATION: Duration = Duration::from_secs(20);
@@ -219,11 +218,8 @@ impl Database {
     }
 
     pub(super) fn needs_flush(&self) -> bool {
-        let factor = MEMTABLE_GROWTH_DURATION.div_duration_f64(self.lock_creation_time().elapsed());
-        let limit_bytes = match factor {
-            ..=1.0 => MIN_MEMTABLE_BYTES,
-            _ => tables::TABLE_BYTES.min((MEMTABLE_BYTES as f64 * factor) as u64),
-        };
+        let is_young = self.lock_creation_time().elapsed() < MEMTABLE_GROWTH_DURATION;
+        let limit_bytes = if is_young { MEMTABLE_BYTES } else { MIN_MEMTABLE_BYTES };
         self.tree.active_memtable().size() > limit_bytes
     }
 
@@ -333,30 +329,28 @@ mod tests {
         assert!(database.flush_memtable().is_ok());
         write_entries(&database, MIN_MEMTABLE_BYTES);
         assert!(!database.needs_flush());
-        write_entries(&database, 2 * MEMTABLE_BYTES - MIN_MEMTABLE_BYTES);
-        *database.lock_creation_time() = Instant::now();
-        assert!(!database.needs_flush());
-        *database.lock_creation_time() -= MEMTABLE_GROWTH_DURATION / 2;
-        assert!(database.needs_flush());
-        write_entries(&database, tables::TABLE_BYTES - 2 * MEMTABLE_BYTES);
-        *database.lock_creation_time() = Instant::now();
+        write_entries(&database, MEMTABLE_BYTES - MIN_MEMTABLE_BYTES);
         assert!(database.needs_flush());
     }
 
     #[test]
-    fn smaller_flushes_cause_no_more_compactions() {
-        for flush_bytes in [MIN_MEMTABLE_BYTES, MEMTABLE_BYTES] {
+    fn smaller_or_more_frequent_flushes_cause_no_more_compactions() {
+        for (flush_bytes, min_age, expected_bytes) in [
+            (MIN_MEMTABLE_BYTES, Duration::ZERO, MAX_FLUSHED_BYTES),
+            (MEMTABLE_BYTES, Duration::ZERO, MAX_FLUSHED_BYTES),
+            (MEMTABLE_BYTES, Duration::MAX, MAX_FLUSHED_TABLE_COUNT as u64 * MEMTABLE_BYTES),
+        ] {
             let directory = tempfile::tempdir().unwrap();
             let database = Database::open(directory.path()).ok().unwrap();
             let flush_and_compact = || {
                 write_entries(&database, flush_bytes);
                 assert!(database.flush_memtable().is_ok());
-                compact_next_level(&database.tree).ok().unwrap()
+                compact_next_level(&database.tree, min_age).ok().unwrap()
             };
             assert!(flush_and_compact(), "the first table moves to the last level");
             let flush_count = (1..=MAX_FLUSHED_TABLE_COUNT).find(|_| flush_and_compact()).unwrap();
             let flushed_bytes = flush_count as u64 * flush_bytes;
-            assert!(flushed_bytes.abs_diff(MAX_FLUSHED_BYTES) < flush_bytes, "{flush_count}");
+            assert!(flushed_bytes.abs_diff(expected_bytes) < flush_bytes, "{flush_count}");
         }
     }
 }

@@ -5,6 +5,7 @@
 //! flush and compaction are therefore due as early as in a store that has grown to that size.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use lsm_tree::AnyTree;
 use zimra_protocol::StoreError;
@@ -72,7 +73,11 @@ impl ArchiveLoader {
             (table, entries) = split_entries(entries, TABLE_BYTES);
             self.write_table(table)?;
         }
-        while self.tree.as_ref().map_or(Ok(false), tables::compact_next_level)? {}
+        while self
+            .tree
+            .as_ref()
+            .map_or(Ok(false), |it| tables::compact_next_level(it, Duration::ZERO))?
+        {}
         Ok(())
     }
 

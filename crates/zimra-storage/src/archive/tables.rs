@@ -4,10 +4,13 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo, Table,
+};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
@@ -156,12 +159,18 @@ pub(super) fn link_tables(tree: &AnyTree, snapshot: &Snapshot) -> Result<(), Sto
     version.iter_tables().try_for_each(|table| snapshot.link_file(&table.path))
 }
 
-/// Runs one compaction if one is due, and returns whether it did.
-pub(super) fn compact_next_level(tree: &AnyTree) -> Result<bool, Failure> {
+/// Runs one compaction if one is due, and returns whether it did. Until the oldest flushed table has
+/// `min_age`, only their count makes one due.
+pub(super) fn compact_next_level(tree: &AnyTree, min_age: Duration) -> Result<bool, Failure> {
     let version = tree.current_version();
     let flushed = version.l0();
+    let is_recent = |table: &Table| {
+        let created_at = UNIX_EPOCH + Duration::from_nanos(*table.metadata.created_at as u64);
+        created_at.elapsed().is_ok_and(|age| age < min_age)
+    };
     if (MIN_FLUSHED_TABLE_COUNT..MAX_FLUSHED_TABLE_COUNT).contains(&flushed.table_count())
-        && flushed.size() < MAX_FLUSHED_BYTES
+        && (flushed.size() < MAX_FLUSHED_BYTES
+            || flushed.iter().flat_map(|run| run.iter()).all(is_recent))
     {
         return Ok(false);
     }

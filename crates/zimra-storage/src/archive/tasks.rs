@@ -20,6 +20,8 @@ use crate::directory::remove_if_present;
 use crate::error::IoContext;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A compaction rewrites a whole level, so a store that flushes often gathers more tables for each.
+const MIN_COMPACTION_AGE: Duration = Duration::from_secs(20);
 /// Each verification reads this much of the tables for each second since the previous one.
 const VERIFIED_BYTES_PER_SECOND: f64 = 1024.0 * 1024.0;
 /// Holds the id of the last table that was verified, while a pass over the tables is incomplete.
@@ -92,9 +94,11 @@ fn flush_and_compact(store: &Store, database: &Database) -> Result<(), Failure> 
     if database.needs_flush() {
         database.flush_memtable()?;
     }
+    // A copy has reserved no space for tables that wait.
+    let min_age = if database.old_tree.is_some() { Duration::ZERO } else { MIN_COMPACTION_AGE };
     // Compactions stop for the next flush, which resumes them. A full disk admits no new batch.
     while store.require_space(0).is_ok()
-        && tables::compact_next_level(&database.tree)?
+        && tables::compact_next_level(&database.tree, min_age)?
         && !database.needs_flush()
     {}
     Ok(())

@@ -41,6 +41,7 @@ pub(super) fn append_batch(
     batch: &impl Serialize,
 ) -> Checksum {
     let start = buffer.len();
+    buffer.reserve(2 * FIELD_BYTES + codec::measure_size(batch));
     buffer.extend([0; 2 * FIELD_BYTES]);
     codec::encode_into(batch, buffer);
     let (checksum_field, covered) = buffer[start..].split_at_mut(FIELD_BYTES);

@@ -3,29 +3,29 @@
 //! Start-up need not write such a batch again, and so needs no free space. The marker is written
 //! after the sync and is never synced itself: one that is old, damaged or missing only costs that write.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
+use memmap2::MmapMut;
+
 use super::format::Checksum;
+use crate::mapped_file::map_new_content;
 
 pub(super) struct SyncMarker {
     path: PathBuf,
-    file: Option<File>,
+    memory: Option<MmapMut>,
 }
 
 impl SyncMarker {
     pub(super) fn new(log_directory: &Path) -> Self {
-        Self { path: log_directory.with_extension("synced"), file: None }
+        Self { path: log_directory.with_extension("synced"), memory: None }
     }
 
     pub(super) fn record_batch(&mut self, segment_number: u64, checksum: Checksum) {
-        if self.file.is_none() {
-            self.file =
-                File::options().write(true).create(true).truncate(false).open(&self.path).ok();
-        }
-        if let Some(file) = &self.file {
-            let _ = file.write_all_at(&encode_marker(segment_number, checksum), 0);
+        let marker = encode_marker(segment_number, checksum);
+        match &mut self.memory {
+            Some(memory) => memory.copy_from_slice(&marker),
+            None => self.memory = map_new_content(&self.path, &marker).ok(),
         }
     }
 

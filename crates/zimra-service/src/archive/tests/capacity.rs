@@ -1,6 +1,8 @@
 //! Tails that are larger than the archiver's limit.
 
 use zimra_protocol::api::PostRequest;
+use zimra_protocol::import::ImportedConversation;
+use zimra_protocol::{ConversationKey, Timestamp};
 
 use super::*;
 use crate::archive::capacity::{APPEND_LIMIT_BYTES, WRITE_LIMIT_BYTES};
@@ -21,6 +23,10 @@ impl Chat<'_> {
 
     /// Adds accounts whose posts have `size_bytes` to the partition.
     fn import_posts(&self, size_bytes: usize) {
+        self.import_dated_posts(size_bytes, Timestamp::default());
+    }
+
+    fn import_dated_posts(&self, size_bytes: usize, created_at: Timestamp) {
         let cell = self.user.key.cell;
         for _ in 0..size_bytes / MIB {
             let index = self.cluster.get_state(cell).get_account_count();
@@ -28,7 +34,7 @@ impl Chat<'_> {
             let handle = format!("author{index}");
             let accounts =
                 vec![ImportedAccount { index, handle, posts, ..ImportedAccount::default() }];
-            let batch = ImportBatch { accounts, ..ImportBatch::default() };
+            let batch = ImportBatch { created_at, accounts, ..ImportBatch::default() };
             self.cluster.block_on(self.cluster.get_holder(cell).import_batch(cell, batch)).unwrap();
         }
     }
@@ -42,6 +48,36 @@ fn large_tail_is_archived_across_handoffs() {
     chat.import_posts(30 * MIB);
     chat.run_short_tenures(Duration::from_secs(5));
     assert!(chat.get_partition().tail_bytes <= 8 * MIB);
+}
+
+#[test]
+fn large_tail_is_swept_from_the_last_archived_stream_and_then_from_the_start() {
+    let cluster = create_slow_cluster();
+    let chat = Chat::new(&cluster);
+    let (cell, sender) = (chat.user.key.cell, chat.user.key);
+    let key = ConversationKey::from_pair(sender, AccountKey { cell, index: 1 });
+    let get_archived_sequence =
+        || cluster.get_state(cell).streams.get_archived_sequence(key.into());
+    chat.import_dated_posts(10 * MIB, cluster.get_time().wall);
+    cluster.advance_time(Duration::from_secs(3));
+    chat.send_request(&chat.build_send("text")).unwrap();
+    chat.import_dated_posts(2 * MIB, cluster.get_time().wall);
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(chat.get_partition().tail_bytes <= 8 * MIB);
+    assert_eq!(get_archived_sequence(), 0);
+
+    // The streams after the sweep's position have less than the excess.
+    for first_sequence in (2..).step_by(64).take(10) {
+        let members = vec![sender, AccountKey { cell, index: 1 }];
+        let messages = vec![(sender, "x".repeat(16 * 1024)); 64];
+        let conversations = vec![ImportedConversation { key, members, first_sequence, messages }];
+        let created_at = cluster.get_time().wall;
+        let batch = ImportBatch { created_at, conversations, ..ImportBatch::default() };
+        cluster.block_on(cluster.get_holder(cell).import_batch(cell, batch)).unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(chat.get_partition().tail_bytes <= 8 * MIB);
+    assert!(get_archived_sequence() > 0);
 }
 
 #[test]
