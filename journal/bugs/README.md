@@ -106,6 +106,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Conversations and groups
 
+- [A stranger's blocks kept a list by `since` from ending](block-toggles-prolonged-since.md)
+- [A holder's fast clock hid a mute](fast-clock-hid-a-mute.md)
 - [An unacknowledged message counted as unread for its sender](own-message-was-unread.md)
 - [The erasure of a deleted account restored its replaced text and reactions](erasure-restored-replaced-annotations.md)
 - [Two observations about blocks that break no promise](conversation-leads-without-a-change.md)
@@ -146,6 +148,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [`since` repeated an unchanged row](since-repeated-a-row.md)
 - [A stranger's groups evicted an account's own conversations](stranger-evicted-conversations.md)
 - [A title went backward, and a former member read a later one](title-went-backward.md)
+- [A group refused a sender as blocked, although it had another member](unconfirmed-member-was-no-recipient.md)
 - [A read revealed `unread_count` before its recount had finished](unfinished-recount.md)
 - [A change to a group, or an own message, counted as unread](unread-changes.md)
 - [A wrong wall clock erased a mute](wall-clock-erased-a-mute.md)
@@ -196,6 +199,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Names went backward, and a hidden account's posts returned](names-went-backward.md)
 - [Omitted notifications returned during an outage](omitted-notifications-returned.md)
 - [One account counted as several actors](one-reposter-counted-as-many.md)
+- [An outage failed a page of notifications, and a read of archived counts](outage-failed-notification-pages.md)
 - [After an outage of its cell, a feed kept old counts](outage-lost-count-notice.md)
 - [Post bodies delayed feeds](post-bodies-delayed-notices.md)
 - [A sparse feed showed one post on two pages](post-on-two-pages.md)

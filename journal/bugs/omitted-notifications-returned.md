@@ -10,4 +10,6 @@ feed-19. Found by a model tester of feeds.
 
 **Cost.** About 12 bytes for an account with an omission, and one commit when the summary grows. Its page can get 503 while such a cell is unreachable.
 
+**Later.** Exact omissions have [replaced the summary](outage-failed-notification-pages.md), and the 503.
+
 **Tests.** Seen to fail without the fix: `omitted_items_do_not_return_while_their_cell_is_unreachable`.

@@ -14,7 +14,7 @@ use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, ResultQuery
 use zimra_social::{AppendCommand, CellState, Outcome};
 
 use crate::Service;
-use crate::archive::{self, ArchiveRead, IndexMatch};
+use crate::archive::{self, ArchiveRead, IndexMatch, Quorum};
 use crate::service::require_output;
 
 /// The result of a write, or of the first write with the same idempotency key.
@@ -148,10 +148,20 @@ impl Service {
         stream: StreamKey,
         retry: &Record,
     ) -> Result<(Option<IndexMatch>, u64), Error> {
+        self.find_key_with_quorum(stream, retry, Quorum::Two).await
+    }
+
+    /// Like [`Self::find_key`], from the replies of `quorum` archive holders.
+    pub(crate) async fn find_key_with_quorum(
+        &self,
+        stream: StreamKey,
+        retry: &Record,
+        quorum: Quorum,
+    ) -> Result<(Option<IndexMatch>, u64), Error> {
         let (last_sequence, tail_match, lookup) = {
             let state = self.host.read_cell(stream.get_home_cell())?;
             let lookup = (state.streams.may_have_archived_key(stream, retry))
-                .then(|| archive::find_key(self, &state, stream, retry));
+                .then(|| archive::find_key(self, &state, stream, retry, quorum));
             (
                 state.streams.get_last_sequence(stream),
                 state.streams.find_tail_key(stream, retry),

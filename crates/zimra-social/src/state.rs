@@ -85,8 +85,8 @@ pub struct CellState {
     pub edit_windows: messaging::EditWindows,
     /// The ranges of expiring files that later uploads may extend.
     pub open_expiry_ranges: crate::media_expiries::OpenRanges,
-    /// By account index, the notifications that pages have omitted.
-    pub omitted_notifications: Table<u32, engagement::Omissions>,
+    /// By account index, the notifications that pages omit although they are not erased.
+    pub omitted_notifications: Table<(u32, engagement::Omission), ()>,
     /// What messages and reports do to files.
     pub file_effects: crate::file_effects::FileEffects,
     /// How often each incomplete upload has discarded its parts, if it has.

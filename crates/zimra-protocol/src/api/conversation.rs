@@ -197,8 +197,15 @@ pub enum ConversationState {
 pub struct RowStatus {
     /// The list that has the row.
     pub state: ConversationState,
-    /// Until this time, which is in the future, the conversation causes no push.
+    /// Until this time, which may have passed, the conversation causes no push.
     pub muted_until: Option<Timestamp>,
+}
+
+impl RowStatus {
+    /// Returns `muted_until` if the conversation is still muted at `now`.
+    pub fn find_mute_end(self, now: Timestamp) -> Option<Timestamp> {
+        self.muted_until.filter(|&end| end > now)
+    }
 }
 
 /// A conversation as one member sees it.

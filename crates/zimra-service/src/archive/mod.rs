@@ -63,7 +63,7 @@ pub use monitor::is_archive_monitor;
 pub(crate) use monitor::start_monitor;
 pub use placement::{select_archive_shard, select_first_archive_shard};
 pub(crate) use prefetch::prefetch_ranges;
-pub(crate) use reader::{ArchiveRead, count_replies, find_key};
+pub(crate) use reader::{ArchiveRead, Quorum, count_replies, find_key};
 
 use crate::Service;
 use archiver::Archiver;

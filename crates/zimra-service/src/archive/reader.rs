@@ -32,6 +32,17 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A holder is asked last for this long after a timeout. An outage can use up the budget for hedges.
 const SILENCE_DURATION: Duration = Duration::from_secs(10);
 
+/// The replies that a query of a partition's holders waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Quorum {
+    /// One. It asks the nearest holder, and another after each refusal, or after a late reply if the worker may hedge.
+    Nearest,
+    /// One. It asks all holders at once.
+    First,
+    /// Two. It asks all holders at once: either may be down, and waiting to hedge costs half of a write's timeout.
+    Two,
+}
+
 /// The time until which each satellite is asked last.
 pub(super) type SilentHolders = BTreeMap<SatelliteId, MonotonicTime>;
 
@@ -119,12 +130,13 @@ impl ArchiveRead {
 /// Returns the newest entry of the key index for the sender and key of `retry`. After a forced
 /// recovery it can be that of a lost record, whose number another record may have taken.
 ///
-/// A lost index entry looks like an unused key, so two holders must answer.
+/// A lost index entry looks like an unused key, so a result that decides a write needs [`Quorum::Two`].
 pub(crate) fn find_key<'a>(
     service: &'a Service,
     state: &CellState,
     stream: StreamKey,
     retry: &Record,
+    quorum: Quorum,
 ) -> impl Future<Output = Result<Option<IndexMatch>, Error>> + use<'a> {
     let tail_sequences = state.streams.get_archived_sequence(stream) + 1..u64::MAX;
     let unarchived_sequences =
@@ -136,7 +148,8 @@ pub(crate) fn find_key<'a>(
     let call = FindKey { partition, placement, version, stream, key, unarchived_sequences };
     async move {
         loop {
-            let replies = query_holders(service, partition, placement, call.clone(), 2).await?;
+            let replies =
+                query_holders(service, partition, placement, call.clone(), quorum).await?;
             let matches =
                 replies.into_iter().filter_map(|(version, found)| Some((version, found?)));
             let newest = matches.max_by_key(|(version, found)| (*version, found.0));
@@ -162,7 +175,8 @@ pub(crate) async fn count_replies(service: &Service, post: PostKey) -> Result<u3
     let ranges = vec![RecordRange { stream, first: 1, last: u32::MAX.into() }];
     let placement = partition.read_placement(service)?;
     let call = FindMissingRecords { partition, placement, version, ranges };
-    let missing = query_holders(service, partition, placement, call, 1).await?.remove(0);
+    let missing =
+        query_holders(service, partition, placement, call, Quorum::Nearest).await?.remove(0);
     Ok(missing.first().map_or(u32::MAX, |range| (range.first - 1) as u32))
 }
 
@@ -175,7 +189,8 @@ fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
 
 /// Returns the first usable reply or push of any holder.
 async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Record>), Error> {
-    let query = pin!(query_holders(service, call.partition, call.placement, call.clone(), 1));
+    let query =
+        pin!(query_holders(service, call.partition, call.placement, call.clone(), Quorum::Nearest));
     let replies = match select(query, pin!(wait_for_push(service, &call))).await {
         Either::Left((replies, _)) => replies,
         Either::Right((Some(reply), _)) => return Ok(reply),
@@ -195,16 +210,15 @@ pub(super) fn estimate_reply_time(
         + service.host.get_queue_delay()
 }
 
-/// Returns the replies of `reply_count` holders. For one reply, it asks the nearest holder first,
-/// and one more after each refusal, or after a late reply if the worker may hedge. It fails with
-/// `NotFound` if every holder does.
+/// Returns the replies of a `quorum` of holders. It fails with `NotFound` if every holder does.
 pub(super) async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clone>(
     service: &Service,
     partition: PartitionId,
     placement: Placement,
     call: C,
-    reply_count: usize,
+    quorum: Quorum,
 ) -> Result<Vec<C::Output>, Error> {
+    let reply_count = if quorum == Quorum::Two { 2 } else { 1 };
     let estimate_delay = |holder: &WorkerAddress| {
         service.schedule.estimate_delay(service.address.satellite, holder.satellite)
     };
@@ -237,8 +251,7 @@ pub(super) async fn query_holders<C: TypedRequest<WorkerCall, WorkerReply> + Clo
             result => result,
         }
     });
-    // Of two holders, either may be down, and waiting to hedge costs half of a write's timeout.
-    let call_count = if reply_count > 1 { holders.len() } else { 1 };
+    let call_count = if quorum == Quorum::Nearest { 1 } else { holders.len() };
     let mut open_calls: FuturesUnordered<_> = unsent_calls.by_ref().take(call_count).collect();
     service.archive.query_count.update(|count| count + 1);
     let (mut replies, mut absence_count) = (Vec::new(), 0);

@@ -258,7 +258,7 @@ fn find_read_state(
         return Err(create_recount_error());
     }
     let row = inboxes.get_row(reader, conversation);
-    let find_status = build_status_finder(&state, reader.index, service.host.get_time().wall);
+    let find_status = build_status_finder(&state, reader.index);
     let read_state = row.map(|it| {
         zimra_social::messaging::get_read_state(&state, reader, it).with_status(find_status(it))
     });

@@ -63,8 +63,10 @@ pub(super) async fn list_conversations(
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     let limit = check_limit(limit)?;
+    let mut awaited_digit = None;
     if let SyncPosition::Since(cursor) = &mut position {
         let bits = decrypt_cursor(service, CursorKind::Inbox, caller, *cursor, "since")?;
+        awaited_digit = StreamPosition(bits).get_awaited_digit();
         let complete_position =
             read_complete_position(service, caller, StreamPosition(bits)).await?;
         *cursor = encrypt_cursor(service, caller, complete_position);
@@ -75,21 +77,22 @@ pub(super) async fn list_conversations(
         resolve_own_sends(service, caller, None).await?;
         Vec::new()
     };
-    read_list(service, caller, (position, row_state), limit, &intents, allow_unresolved).await
+    let selection = (position, row_state);
+    read_list(service, caller, selection, awaited_digit, limit, &intents, allow_unresolved).await
 }
 
 async fn read_list(
     service: &Service,
     caller: AccountKey,
     selection @ (position, _): Selection,
+    mut awaited_digit: Option<u64>,
     limit: usize,
     intents: &[IntentId],
     allow_unresolved: bool,
 ) -> Result<Response, Error> {
     crate::clock::commit_current_rules(service, caller.cell).await?;
-    let mut has_unlogged_changes = false;
     if matches!(position, SyncPosition::Since(_)) {
-        has_unlogged_changes = !log_row_changes(service, caller).await?;
+        awaited_digit = log_row_changes(service, caller, awaited_digit).await?;
         continue_deferred_checks(service, caller).await?;
     } else {
         start_row_checks(service, caller)?;
@@ -114,7 +117,7 @@ async fn read_list(
             service.propose_command(caller.cell, command).await?;
         }
     }
-    let SyncPage { items: mut rows, next_cursor, since_cursor, has_more } = page;
+    let SyncPage { items: mut rows, next_cursor, mut since_cursor, mut has_more } = page;
     let queries = rows.iter().filter(|row| row.summary.is_none()).map(|it| {
         let range = MessageRange::Before(it.row.progress.last_sequence + 1);
         PageQuery { context: Context::ShownRecords, ..PageQuery::new(it.conversation, range, 1) }
@@ -171,7 +174,11 @@ async fn read_list(
             )?,
         });
     }
-    let has_more = has_more || has_unlogged_changes;
+    if let Some(digit) = awaited_digit {
+        let position = decrypt_cursor(service, CursorKind::Inbox, caller, since_cursor, "since")?;
+        let StreamPosition(bits) = StreamPosition::from_awaited_digit(digit, position);
+        (since_cursor, has_more) = (encrypt_cursor(service, caller, bits), true);
+    }
     let page = Response::Conversations(SyncPage { items, next_cursor, since_cursor, has_more });
     service.apply_blocks_with_titles(caller, page, &title_senders).await
 }
@@ -265,7 +272,7 @@ fn select_rows(
             (RowRange::ChangedAfter(position), last_position)
         }
     };
-    let find_status = build_status_finder(&state, caller.index, service.host.get_time().wall);
+    let find_status = build_status_finder(&state, caller.index);
     // A page by `since` must also deliver a row that has left the list.
     let selects_all = matches!(range, RowRange::ChangedAfter(_))
         || (row_state.is_none() && !may_have_hidden_rows(&state, caller.index));

@@ -7,26 +7,41 @@ use std::time::Duration;
 
 use zimra_protocol::{AccountKey, Error};
 
-use super::stream_position::{MAX_DISTANCE, StreamPosition};
+use super::stream_position::{DIGIT_COUNT, MAX_DISTANCE, StreamPosition};
 use crate::Service;
 
 /// A list by `since` starts no further step after this time. Its next page continues there.
 const MAX_DURATION: Duration = Duration::from_millis(500);
 
 /// Gives a position in the change log to each row of `reader` that an earlier command has changed.
-/// Returns `false` if some still have none after [`MAX_DURATION`].
-pub(super) async fn log_row_changes(service: &Service, reader: AccountKey) -> Result<bool, Error> {
+/// If that takes over [`MAX_DURATION`], it returns the `awaited_digit` for the next page.
+///
+/// Other accounts can add passes faster than they finish. So a list awaits only those that its first page
+/// has found, and those of the reader's own writes. `awaited_digit` is their end number modulo [`DIGIT_COUNT`].
+pub(super) async fn log_row_changes(
+    service: &Service,
+    reader: AccountKey,
+    awaited_digit: Option<u64>,
+) -> Result<Option<u64>, Error> {
     let AccountKey { cell, index } = reader;
     let deadline = service.host.get_time().monotonic + MAX_DURATION;
-    let end_number = service.host.read_cell(cell)?.messaging.row_checks.get_end_number(index);
+    let (end_number, awaited_number) = {
+        let checks = &service.host.read_cell(cell)?.messaging.row_checks;
+        let end_number = checks.get_end_number(index);
+        let later_count = awaited_digit.map_or(0, |it| end_number.wrapping_sub(it) % DIGIT_COUNT);
+        (end_number, end_number.saturating_sub(later_count).max(checks.get_own_end_number(index)))
+    };
     loop {
-        let steps = {
+        let (steps, is_awaited) = {
             let checks = &service.host.read_cell(cell)?.messaging.row_checks;
-            (checks.find_request_step(index), checks.find_step(index, end_number))
+            let steps = (checks.find_request_step(index), checks.find_step(index, end_number));
+            (steps, steps.0.is_some() || checks.find_step(index, awaited_number).is_some())
         };
         match steps {
-            (None, None) => return Ok(true),
-            _ if service.host.get_time().monotonic >= deadline => return Ok(false),
+            (None, None) => return Ok(None),
+            _ if service.host.get_time().monotonic >= deadline => {
+                return Ok(is_awaited.then_some(awaited_number % DIGIT_COUNT));
+            }
             (Some(step), _) => service.propose_command(cell, step).await?,
             (None, Some(step)) => service.propose_command(cell, step).await?,
         }

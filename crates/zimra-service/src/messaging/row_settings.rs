@@ -33,7 +33,7 @@ impl<'a> WriteOperation<'a> for RowUpdate<'a> {
         let Self(membership @ Membership { service, caller, conversation }, is_hidden, muted_until) =
             self;
         update_row(membership, 0).await?;
-        // Only a read compares `muted_until` with a wall clock, whose error then ends no mute for good.
+        // Only a push or a client compares `muted_until` with a wall clock, whose error then ends no mute for good.
         let (write, now) = (id.get_fingerprint(), CellClock::UNUSED_WALL_TIME);
         let command =
             UpdateRow { index: caller.index, conversation, is_hidden, muted_until, write, now };

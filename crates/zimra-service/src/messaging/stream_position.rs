@@ -23,6 +23,10 @@ const MAX_LOW_PASS_NUMBER: u64 = u64::MAX >> PASS_SHIFT;
 /// A higher number of a pass is the three digits of such distances.
 const HALF_DISTANCE: u64 = 1 << (DISTANCE_BITS - 1);
 pub(super) const MAX_PASS_NUMBER: u64 = ((HALF_DISTANCE * HALF_DISTANCE) << DISTANCE_BITS) - 1;
+/// Equal distances describe neither deferred cells nor a pass. After these two, the third is the digit of
+/// [`log_row_changes`](super::row_checks::log_row_changes), which a stream ignores.
+const ROW_CHECK_DISTANCES: [u64; 2] = [1, 1];
+pub(super) const DIGIT_COUNT: u64 = 1 << DISTANCE_BITS;
 
 /// Without deferred changes, it equals the last delivered position. Within a pass, its methods
 /// consider only the changes of that pass.
@@ -61,6 +65,18 @@ impl StreamPosition {
         (number <= MAX_PASS_NUMBER).then_some(Self(distances << POSITION_BITS | position))
     }
 
+    /// Describes a list by `since` at `position` that awaits the row checks `awaited_digit`.
+    pub(super) fn from_awaited_digit(awaited_digit: u64, position: u64) -> Self {
+        let [first, second] = ROW_CHECK_DISTANCES;
+        let distances = (awaited_digit << DISTANCE_BITS | second) << DISTANCE_BITS | first;
+        Self(distances << POSITION_BITS | position)
+    }
+
+    pub(super) fn get_awaited_digit(self) -> Option<u64> {
+        let [first, second, third] = self.get_distances();
+        ([first, second] == ROW_CHECK_DISTANCES).then_some(third)
+    }
+
     pub(super) fn get_pass_number(self) -> Option<u64> {
         match self.get_distances() {
             [0, ..] => Some(self.0 >> PASS_SHIFT).filter(|&number| number > 0),
@@ -96,8 +112,9 @@ impl StreamPosition {
 
     /// Lists the first deferred position of each cell, in ascending order.
     fn list_deferred(self) -> impl Iterator<Item = u64> {
+        let has_distances = self.get_pass_number().is_none() && self.get_awaited_digit().is_none();
         (self.get_distances().into_iter())
-            .take_while(move |&distance| distance > 0 && self.get_pass_number().is_none())
+            .take_while(move |&distance| distance > 0 && has_distances)
             .map(move |distance| self.get_last().saturating_sub(distance))
     }
 

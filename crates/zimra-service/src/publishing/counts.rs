@@ -13,20 +13,22 @@ use zimra_social::publishing::BACKFILL_POST_COUNT;
 use zimra_social::streams::{RestoreReplyList, StreamKey, build_header_record};
 
 use crate::Service;
+use crate::archive::Quorum;
 
 /// A read searches for archived counts twice, this far apart, and then returns its posts without them.
-/// A crash on their route can lose the first calls. The search needs two archive holders, and the posts only one.
+/// A crash on their route can lose the first calls. The second search needs only one archive holder, like the posts.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Searches the archive for the evicted counts and reply list of the local `post`.
 pub(super) async fn search_counts(
     service: &Service,
     post: PostKey,
+    quorum: Quorum,
 ) -> Result<CompleteCounts, Error> {
     let probe = build_counts_record(post);
-    let counts = service.find_key(StreamKey::Counts(post.author), &probe);
+    let counts = service.find_key_with_quorum(StreamKey::Counts(post.author), &probe, quorum);
     let probe = build_header_record(post);
-    let header = service.find_key(StreamKey::ReplyHeaders(post.author), &probe);
+    let header = service.find_key_with_quorum(StreamKey::ReplyHeaders(post.author), &probe, quorum);
     let ((counts, checked_sequence), (header, _)) = try_join(counts, header).await?;
     let record = header.and_then(|(_, record)| record);
     let link_count = RestoreReplyList { post, record, checked_sequence: 0 }.count_records();
@@ -41,12 +43,13 @@ pub(super) async fn read_archived_counts(
     post: PostKey,
     partial: StoredCounts,
 ) -> Option<StoredCounts> {
-    let searches = [Duration::ZERO, SEARCH_INTERVAL].map(|delay| {
+    let searches = [(Duration::ZERO, Quorum::Two), (SEARCH_INTERVAL, Quorum::First)];
+    let searches = searches.map(|(delay, quorum)| {
         Box::pin(async move {
             if !delay.is_zero() {
                 service.sleep_for(delay).await;
             }
-            search_counts(service, post).await
+            search_counts(service, post, quorum).await
         })
     });
     match select(select_ok(searches), service.sleep_for(2 * SEARCH_INTERVAL)).await {

@@ -16,6 +16,7 @@ use super::activity_limits::wait_for_capacity;
 use super::counts::search_counts;
 use super::work_queue::{MAX_FIRST_ATTEMPT_COUNT, drain_table};
 use crate::Service;
+use crate::archive::Quorum;
 use crate::steps::STEP_ITEM_COUNT;
 
 /// The records of a deleted account that one round trip to the archive reads.
@@ -29,7 +30,7 @@ pub(super) async fn complete_counts(service: &Service, cell: CellId) -> Result<(
     };
     let complete_post = async |post| {
         service.host.admit_work(WorkClass::Background, cell).await?;
-        service.propose_in_background(cell, search_counts(service, post).await?).await
+        service.propose_in_background(cell, search_counts(service, post, Quorum::Two).await?).await
     };
     drain_table(service, cell, list_posts, complete_post, drop).await
 }

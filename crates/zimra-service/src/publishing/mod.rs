@@ -61,7 +61,7 @@ use lists::{PostPage, ReadPostPage};
 use notices::CommitNotice;
 pub(crate) use notices::{accept_attachment, build_envelopes};
 use notifications::NotificationRead;
-pub(crate) use notifications::{UncheckedItems, list_notifications};
+pub(crate) use notifications::list_notifications;
 pub use page_bodies::CachedPage;
 pub(crate) use pending::{handle_effect, handle_lease_acquired};
 use pending_follows::PendingFollows;
@@ -198,8 +198,7 @@ pub(crate) async fn handle_request(
             list_likes(service, admit_reader()?, page).await.map(Response::Likes)
         }
         PostRequest::ListNotifications { page } => {
-            let page =
-                Box::pin(list_notifications(service, admit_reader()?, page, UncheckedItems::Fail));
+            let page = Box::pin(list_notifications(service, admit_reader()?, page));
             Ok(Response::Notifications(Box::new(page.await?)))
         }
         PostRequest::MarkNotificationsRead { sequence } => {

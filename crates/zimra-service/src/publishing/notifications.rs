@@ -5,9 +5,9 @@ use futures::future::{try_join, try_join_all};
 use zimra_protocol::api::{
     AccountSummary, Notification, NotificationKind, NotificationPage, Page, PageQuery, Response,
 };
-use zimra_protocol::{AccountKey, CellId, CursorKind, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CursorKind, Error};
 use zimra_social::engagement::{
-    MarkNotificationsRead, Omissions, RecordOmissions, StoredNotification, count_unread_records,
+    MarkNotificationsRead, Omission, RecordOmissions, StoredNotification, count_unread_records,
 };
 use zimra_social::publishing::ReplyLink;
 use zimra_social::streams::{Record, ResultKind, StreamKey};
@@ -19,20 +19,10 @@ use super::reply_removal::check_removal;
 use crate::Service;
 use crate::writes::{Caller, WriteId, WriteOperation};
 
-/// What a read does with an item that it cannot check, and that an earlier read may have omitted.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum UncheckedItems {
-    /// For a page, whose reader would never see the item after it has marked the page as read.
-    Fail,
-    /// For a push, which another cell's outage must not delay.
-    Omit,
-}
-
 pub(crate) async fn list_notifications(
     service: &Service,
     reader: AccountKey,
     query: PageQuery,
-    unchecked_items: UncheckedItems,
 ) -> Result<NotificationPage, Error> {
     let stream = StreamKey::Notifications(reader);
     let (last_sequence, read_sequence, mut unread_count) = {
@@ -48,7 +38,7 @@ pub(crate) async fn list_notifications(
         read_newest_records(service, (stream, CursorKind::Notifications), query).await?;
     let is_unread = |sequence: u64| u64::from(sequence > read_sequence);
     unread_count -= records.iter().map(|it| is_unread(it.0)).sum::<u64>().min(unread_count);
-    let items = read_visible_items(service, reader, &records, unchecked_items).await?;
+    let items = read_visible_items(service, reader, &records).await?;
     unread_count += items.iter().map(|it| is_unread(it.sequence)).sum::<u64>();
     Ok(NotificationPage { items, next_cursor, last_sequence, read_sequence, unread_count })
 }
@@ -60,13 +50,19 @@ struct Row<'a> {
     stored: StoredNotification,
     /// Whether there is a block with the last of its several actors.
     is_blocked: bool,
+    /// The stored reason to omit it.
+    omission: Option<Omission>,
 }
 
-/// What a read has found out about a [`Row`]. Each cell is that of the post or actor that decides.
+/// What a read has found out about a [`Row`].
 enum Visibility {
-    /// With the cells that did not answer.
-    Shown(Box<Notification>, [Option<CellId>; 2]),
-    Omitted(CellId),
+    Shown(Box<Notification>),
+    /// The cell of its post or actor did not answer.
+    Unchecked(Box<Notification>),
+    /// Its post's author or its only actor is suspended or deleted.
+    Hidden,
+    /// Its post is deleted, or is a removed reply.
+    Deleted,
 }
 
 /// Returns the items of those `records` that `reader` may see now. Whatever counts notifications counts these.
@@ -74,19 +70,24 @@ async fn read_visible_items(
     service: &Service,
     reader: AccountKey,
     records: &[(u64, Record)],
-    unchecked_items: UncheckedItems,
 ) -> Result<Vec<Notification>, Error> {
-    let (rows, earlier, rules) = {
+    let mut command = RecordOmissions { index: reader.index, ..Default::default() };
+    let (mut rows, rules) = (Vec::new(), service.host.read_cell(reader.cell)?.clock.get_rules());
+    for &(sequence, ref record) in records {
+        let Some(stored) = StoredNotification::from_record(record) else { continue };
         let state = service.host.read_cell(reader.cell)?;
-        let rows = records.iter().filter_map(|&(sequence, ref record)| {
-            let stored = StoredNotification::from_record(record)?;
-            let is_blocked = state.publishing.is_blocked_between(reader.index, record.sender);
-            let row = Row { sequence, record, stored, is_blocked };
-            (!is_blocked || stored.actor_count > 1).then_some(row)
-        });
-        let earlier = state.omitted_notifications.get(&reader.index).copied().unwrap_or_default();
-        (Vec::from_iter(rows), earlier, state.clock.get_rules())
-    };
+        let is_blocked = state.publishing.is_blocked_between(reader.index, record.sender);
+        let reply = stored.post.filter(|_| stored.kind == NotificationKind::Reply);
+        let omission = (reply.map(Omission::RemovedReply).into_iter())
+            .chain([Omission::HiddenAccount(sequence)])
+            .find(|&it| state.omitted_notifications.contains_key(&(reader.index, it)));
+        let row = Row { sequence, record, stored, is_blocked, omission };
+        if matches!(omission, Some(Omission::RemovedReply(_))) {
+            erase_row(&mut command, &row);
+        } else if !is_blocked || stored.actor_count > 1 {
+            rows.push(row);
+        }
+    }
     let actors = Vec::from_iter(rows.iter().map(|row| row.record.sender));
     let keys = Vec::from_iter(rows.iter().filter_map(|row| row.stored.post));
     let (summaries, posts) =
@@ -96,59 +97,57 @@ async fn read_visible_items(
     let checks = rows.iter().zip(summaries).map(|(row, summary)| {
         check_row(service, row, summary, row.stored.post.and_then(|_| posts.next()))
     });
-    let (mut items, mut omissions) = (Vec::new(), Omissions::default());
+    let mut items = Vec::new();
     for (row, visibility) in rows.iter().zip(try_join_all(checks).await?) {
-        let to_omissions = |cell| Omissions::from_item(row.sequence, cell);
-        match visibility {
-            Visibility::Shown(_, cells)
-                if cells.into_iter().flatten().any(|cell| earlier.covers(to_omissions(cell))) =>
-            {
-                if unchecked_items == UncheckedItems::Fail {
-                    let detail =
-                        "the cell or archive of a notification's post or actor is unreachable";
-                    return Err(Error::new(ErrorCode::Unavailable, detail));
-                }
+        match (visibility, row.omission) {
+            (Visibility::Shown(item), omission)
+            | (Visibility::Unchecked(item), omission @ None) => {
+                command.removed.extend(omission);
+                items.push(*item);
             }
-            Visibility::Shown(item, _) => items.push(*item),
-            Visibility::Omitted(cell) => omissions.merge(to_omissions(cell)),
+            (Visibility::Unchecked(_) | Visibility::Hidden, Some(_)) => {}
+            (Visibility::Hidden, None) => command.added.push(Omission::HiddenAccount(row.sequence)),
+            (Visibility::Deleted, _) => erase_row(&mut command, row),
         }
     }
-    if rules >= Rules::V0_7 && !earlier.covers(omissions) {
-        service.propose_command(reader.cell, RecordOmissions(reader.index, omissions)).await?;
+    if rules >= Rules::V0_7 && !command.is_empty() {
+        service.propose_command(reader.cell, command).await?;
     }
     Ok(items)
+}
+
+fn erase_row(command: &mut RecordOmissions, row: &Row) {
+    command.erased_sequences.push(row.sequence);
+    command.removed.extend(row.omission);
 }
 
 /// `summary` is that of the row's last actor, unless its cell is unreachable.
 async fn check_row(
     service: &Service,
-    &Row { sequence, record, stored, is_blocked }: &Row<'_>,
+    &Row { sequence, record, stored, is_blocked, .. }: &Row<'_>,
     summary: Option<AccountSummary>,
     post: Option<RecentPost>,
 ) -> Result<Visibility, Error> {
     let StoredNotification { kind, actor_count, post: key } = stored;
     let (cipher, &Record { sender, created_at, .. }) = (&service.shared.cipher, record);
     if actor_count == 1 && summary.as_ref().is_some_and(|it| it.handle.is_empty()) {
-        return Ok(Visibility::Omitted(sender.cell));
+        return Ok(Visibility::Hidden);
     }
-    let mut is_actor_unchecked = actor_count == 1 && summary.is_none();
-    let (post, unchecked_cell) = match key.zip(post) {
-        Some((_, RecentPost::Found(body))) => (body.decode().ok(), None),
-        Some((key, RecentPost::Deleted | RecentPost::Hidden)) => {
-            return Ok(Visibility::Omitted(key.author.cell));
-        }
-        Some((key, RecentPost::Unreachable)) => (None, Some(key.author.cell)),
-        None => (None, None),
+    let is_unchecked =
+        actor_count == 1 && summary.is_none() || matches!(post, Some(RecentPost::Unreachable));
+    let post = match post {
+        Some(RecentPost::Found(body)) => body.decode().ok(),
+        Some(RecentPost::Deleted) => return Ok(Visibility::Deleted),
+        Some(RecentPost::Hidden) => return Ok(Visibility::Hidden),
+        Some(RecentPost::Unreachable) | None => None,
     };
+    // A removal from before `Rules::V0_7` has stored no omission.
     if kind == NotificationKind::Reply
         && let Some((reply, parent_id)) = key.zip(post.as_ref().and_then(|it| it.reply_to))
         && let Some(parent) = cipher.decrypt_post(parent_id)
+        && check_removal(service, ReplyLink { parent, reply, created_at }).await? == Some(true)
     {
-        match check_removal(service, ReplyLink { parent, reply, created_at }).await? {
-            Some(true) => return Ok(Visibility::Omitted(sender.cell)),
-            Some(false) => {}
-            None => is_actor_unchecked = true,
-        }
+        return Ok(Visibility::Deleted);
     }
     let actor = summary.filter(|_| !is_blocked).unwrap_or_else(|| AccountSummary {
         account_id: cipher.encrypt_account(sender),
@@ -157,7 +156,11 @@ async fn check_row(
     });
     let post_id = key.map(|it| cipher.encrypt_post(it));
     let item = Notification { sequence, kind, actor, actor_count, post_id, post, created_at };
-    Ok(Visibility::Shown(item.into(), [unchecked_cell, is_actor_unchecked.then_some(sender.cell)]))
+    Ok(if is_unchecked {
+        Visibility::Unchecked(item.into())
+    } else {
+        Visibility::Shown(item.into())
+    })
 }
 
 pub(super) struct NotificationRead(u64);

@@ -16,7 +16,7 @@ use zimra_social::push::{Arrival, Source, list_arrivals};
 
 use crate::Service;
 use crate::messaging::{exclude_withheld, recount_rows};
-use crate::publishing::{UncheckedItems, list_notifications};
+use crate::publishing::list_notifications;
 
 /// Asks for the push about `arrivals` to a session of the account `index`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ async fn count_notifications(
     sequences: &Range<u64>,
 ) -> Result<Option<(u64, u64)>, Error> {
     let query = PageQuery { cursor: None, limit: DEFAULT_PAGE_ITEMS };
-    let page = Box::pin(list_notifications(service, owner, query, UncheckedItems::Omit)).await?;
+    let page = Box::pin(list_notifications(service, owner, query)).await?;
     let unread = sequences.start.max(page.read_sequence + 1)..sequences.end;
     // The list counts the records beyond its first page without a check.
     let unchecked_end = page.last_sequence.saturating_sub(query.limit.into()) + 1;

@@ -236,6 +236,11 @@ impl TestCluster {
         self.world.slow_cells.borrow_mut().insert(cell, (byte_delay, self.get_time().monotonic));
     }
 
+    /// Adds `delay` to each commit.
+    pub(crate) fn set_commit_delay(&self, delay: Duration) {
+        self.world.extra_commit_delay.set(delay);
+    }
+
     /// Delays the commands that no request waits for, as the node core does.
     pub(crate) fn set_background_delay(&self, delay: Duration) {
         self.world.background_delay.set(delay);

@@ -88,6 +88,7 @@ pub(super) struct World {
     pub(super) slow_cells: RefCell<BTreeMap<CellId, (Duration, MonotonicTime)>>,
     /// How long a `Bulk` proposal waits, unless a later proposal of its cell commits first.
     pub(super) background_delay: Cell<Duration>,
+    pub(super) extra_commit_delay: Cell<Duration>,
     pub(super) proposed_bytes: Cell<usize>,
     pub(super) proposal_counts: RefCell<BTreeMap<CellId, usize>>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
@@ -129,6 +130,7 @@ impl World {
             delayed_messages: RefCell::default(),
             slow_cells: RefCell::default(),
             background_delay: Cell::default(),
+            extra_commit_delay: Cell::default(),
             proposed_bytes: Cell::default(),
             proposal_counts: RefCell::default(),
             is_hedge_budget_empty: Cell::new(false),
@@ -262,10 +264,9 @@ impl World {
         }
         let proposal = Proposal { command, proposer, number };
         self.cells.borrow()[&cell].proposals.borrow_mut().push_back(proposal);
-        self.schedule_event(
-            delay + COMMIT_DELAY,
-            move || while world.apply_proposal(cell, number) {},
-        );
+        self.schedule_event(delay + COMMIT_DELAY + self.extra_commit_delay.get(), move || {
+            while world.apply_proposal(cell, number) {}
+        });
     }
 
     /// Applies the oldest proposal of `cell` up to `last_number`. Returns whether there was one.

@@ -35,7 +35,7 @@ pub use notifications::{
     FlushNotifications, MarkNotificationsRead, StoredNotification, count_unread_records,
 };
 pub(crate) use omissions::record_omissions;
-pub use omissions::{Omissions, RecordOmissions};
+pub use omissions::{Omission, RecordOmissions};
 pub(crate) use shown_counts::apply_updates;
 pub use shown_counts::{
     CountsUpdate, DatedCounts, ShowCounts, ShownCounts, UncachedCounts, is_update_new,

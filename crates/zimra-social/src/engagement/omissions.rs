@@ -1,48 +1,57 @@
-//! [`Omissions`]: which notifications an account may have seen omitted, so that no outage brings one back.
+//! Which notifications an account has seen omitted, so that no outage brings one back or fails its page.
 //!
-//! Safety argument: the account's cell commits an omission before a page reveals it, and the summary only grows.
-//! A page that cannot check an item which the summary covers gets a retry signal.
+//! Safety argument: the account's cell commits an omission before a page or a removal's reply reveals it.
+//! A permanent one erases the notification. A suspension can end, so its omission is an entry, which
+//! decides only while the account's cell cannot check the item.
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::CellId;
-use zimra_protocol::hash::hash_integer;
+use zimra_protocol::{AccountKey, PostKey};
 
+use crate::streams::StreamKey;
 use crate::{CellState, Rules};
 
-/// A superset of an account's omitted notifications, of constant size.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Omissions {
-    /// The newest of them.
-    last_sequence: u64,
-    /// One bit for the hash of each cell that has the post or the actor of one.
-    cell_mask: u64,
+/// A reason to omit a notification whose record is not erased.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Omission {
+    /// The last check of the notification with this sequence number found a suspended or deleted account.
+    HiddenAccount(u64),
+    /// The recipient has removed this reply. No index leads to its notification, so a page erases that.
+    RemovedReply(PostKey),
 }
 
-impl Omissions {
-    /// Returns the summary of the item `sequence`, whose post or actor is in `cell`.
-    pub fn from_item(sequence: u64, cell: CellId) -> Self {
-        let bit = hash_integer(cell.0.into()) % u64::from(u64::BITS);
-        Self { last_sequence: sequence, cell_mask: 1 << bit }
-    }
-
-    /// Returns whether all items of `other` may be among these.
-    pub fn covers(self, other: Self) -> bool {
-        other.last_sequence <= self.last_sequence && other.cell_mask & !self.cell_mask == 0
-    }
-
-    /// Adds the items of `other`.
-    pub fn merge(&mut self, other: Self) {
-        self.last_sequence = self.last_sequence.max(other.last_sequence);
-        self.cell_mask |= other.cell_mask;
-    }
+/// Commits the results of a page's checks that differ from the stored ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecordOmissions {
+    /// The recipient.
+    pub index: u32,
+    /// The notifications of deleted posts and removed replies.
+    pub erased_sequences: Vec<u64>,
+    /// The new omissions.
+    pub added: Vec<Omission>,
+    /// The omissions of items that are erased, or shown again.
+    pub removed: Vec<Omission>,
 }
 
-/// Adds to the [`Omissions`] of the account with this index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordOmissions(pub u32, pub Omissions);
+impl RecordOmissions {
+    /// Returns whether the command changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.erased_sequences.is_empty() && self.added.is_empty() && self.removed.is_empty()
+    }
+}
 
 pub(crate) fn record_omissions(state: &mut CellState, command: RecordOmissions) {
-    if state.clock.get_rules() >= Rules::V0_7 {
-        state.omitted_notifications.get_or_default(command.0).merge(command.1);
+    let RecordOmissions { index, erased_sequences, added, removed } = command;
+    if state.clock.get_rules() < Rules::V0_7 {
+        return;
+    }
+    let stream = StreamKey::Notifications(AccountKey { cell: state.cell, index });
+    for sequence in erased_sequences {
+        state.streams.delete_record(stream, sequence);
+    }
+    for omission in added {
+        state.omitted_notifications.insert((index, omission), ());
+    }
+    for omission in removed {
+        state.omitted_notifications.remove(&(index, omission));
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Timestamp};
+use zimra_protocol::{AccountKey, CellId, ConversationKey};
 
 use super::row::RowKey;
 use super::unread::RowId;
@@ -139,10 +139,7 @@ pub(crate) fn apply_adder_notice(
     {
         return;
     }
-    // Only a mute depends on the time.
-    let find_state = |state: &CellState| {
-        row.map(|it| build_status_finder(state, index, Timestamp(0))(&it).state)
-    };
+    let find_state = |state: &CellState| row.map(|it| build_status_finder(state, index)(&it).state);
     let (previous_state, adders) = (find_state(state), &mut state.messaging.adders);
     stored.map(|it| adders.rows_by_adder.remove(&(index, it.adder, key)));
     adders.rows.insert((index, key), addition);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use zimra_protocol::api::{ContactPolicy, ConversationState};
-use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
+use zimra_protocol::{AccountKey, ConversationKey};
 
 use super::adders::select_unused_rows;
 use super::build_status_finder;
@@ -36,8 +36,7 @@ impl RequestSnapshot {
                 rows.map_while(|(row_id, ())| (row_id.0 == index).then_some(row_id.1)).collect()
             }
         };
-        // Only a mute depends on the time.
-        let find_status = build_status_finder(state, index, Timestamp(0));
+        let find_status = build_status_finder(state, index);
         let requests = keys.iter().map(|key| key.to_conversation(owner)).filter(|&it| {
             let status = inboxes.get_row(owner, it).map(&find_status);
             status.is_some_and(|it| it.state == ConversationState::Request)

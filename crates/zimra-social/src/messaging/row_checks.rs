@@ -84,6 +84,8 @@ struct Pass {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Passes {
     finished_count: u64,
+    /// The number after that of the last pass that a write of the account itself has joined.
+    own_end_number: u64,
     /// At most two, of which only the first may have begun.
     pending: Vec<Pass>,
 }
@@ -102,6 +104,11 @@ impl RowChecks {
     /// Returns the number after that of the last pending pass of the account `index`.
     pub fn get_end_number(&self, index: u32) -> u64 {
         self.passes.get(&index).map_or(0, |it| it.finished_count + it.pending.len() as u64)
+    }
+
+    /// Returns the number after that of the last pass that the account `index` needs to read its own writes.
+    pub fn get_own_end_number(&self, index: u32) -> u64 {
+        self.passes.get(&index).map_or(0, |it| it.own_end_number)
     }
 
     /// Returns the next step of the account `index`, until its passes before `end_number` have finished.
@@ -124,17 +131,21 @@ impl RowChecks {
         self.passes.get(&index).is_some_and(|it| it.pending.iter().any(is_unchecked))
     }
 
-    /// Makes a pass change the unused rows of the account `index`: those from `initiator`, or else all.
+    /// Makes a pass change the unused rows of the account `index` after its own write: those from
+    /// `initiator`, or else all.
     pub(super) fn defer_requests(&mut self, index: u32, initiator: Option<AccountKey>) {
-        self.get_next_pass(index).initiators.insert_account(initiator);
+        self.get_next_pass(index, true).initiators.insert_account(initiator);
     }
 
     /// Returns the pass of the account `index` that has not begun, and creates it if necessary.
-    fn get_next_pass(&mut self, index: u32) -> &mut Pass {
-        let pending = &mut self.passes.get_or_default(index).pending;
+    fn get_next_pass(&mut self, index: u32, is_own_write: bool) -> &mut Pass {
+        let Passes { finished_count, own_end_number, pending } = self.passes.get_or_default(index);
         if pending.last().is_none_or(|it| it.next_key != RowKey::FIRST) {
             let (senders, initiators) = Default::default();
             pending.push(Pass { next_key: RowKey::FIRST, senders, initiators });
+        }
+        if is_own_write {
+            *own_end_number = *finished_count + pending.len() as u64;
         }
         pending.last_mut().expect("there is at least one pass")
     }
@@ -150,6 +161,7 @@ pub(super) fn select_inline_groups(
     state: &mut CellState,
     owner: AccountKey,
     other: AccountKey,
+    is_own_block: bool,
 ) -> BTreeSet<RowKey> {
     let (inboxes, checks) = (&state.messaging.inboxes, &mut state.messaging.row_checks);
     let first_key = RowKey::Group { creator: FIRST_ACCOUNT, number: 0 };
@@ -158,7 +170,7 @@ pub(super) fn select_inline_groups(
     if keys.len() <= max_count {
         return keys;
     }
-    checks.get_next_pass(owner.index).senders.insert_account(Some(other));
+    checks.get_next_pass(owner.index, is_own_block).senders.insert_account(Some(other));
     BTreeSet::new()
 }
 
@@ -177,7 +189,12 @@ pub(super) fn select_inline_requests(
     }
     let keys = select_unused_rows(state, index, other, RowKey::FIRST, max_count + 1);
     if keys.len() > max_count {
-        state.messaging.row_checks.defer_requests(index, Some(other));
+        state
+            .messaging
+            .row_checks
+            .get_next_pass(index, false)
+            .initiators
+            .insert_account(Some(other));
     }
     keys
 }
@@ -217,7 +234,7 @@ pub(super) fn log_request_events(
 pub(super) fn check_rows(state: &mut CellState, command: CheckRows, effects: &mut Effects) {
     let CheckRows { index, pass_number, first_key } = command;
     let passes = state.messaging.row_checks.passes.get_mut(&index);
-    let Some(Passes { finished_count, pending }) = passes.filter(|it| {
+    let Some(Passes { finished_count, pending, .. }) = passes.filter(|it| {
         it.finished_count == pass_number
             && it.pending.first().is_some_and(|pass| pass.next_key == first_key)
     }) else {
@@ -239,7 +256,7 @@ pub(super) fn check_rows(state: &mut CellState, command: CheckRows, effects: &mu
         let mut has_changed = state.messaging.inboxes.unused_rows.contains_key(&row_id)
             && initiators.contains_account(state.messaging.adders.get_initiator(row_id));
         if key.get_peer().is_none() && !senders.is_empty() {
-            has_changed |= replace_withheld(state, owner, conversation, has_blocks);
+            replace_withheld(state, owner, conversation, has_blocks);
             // A read may have shown the row during a block that has ended before this step.
             let is_selected = |sender| senders.contains_account(sender);
             has_changed = has_changed

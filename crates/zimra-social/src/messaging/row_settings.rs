@@ -71,12 +71,9 @@ pub fn may_have_hidden_rows(state: &CellState, index: u32) -> bool {
         || state.publishing.blocks.list_blocked(index).next().is_some()
 }
 
-/// Returns a function from a row of the account `index` to its status at the wall time `now`.
-pub fn build_status_finder(
-    state: &CellState,
-    index: u32,
-    now: Timestamp,
-) -> impl Fn(&Row) -> RowStatus {
+/// Returns a function from a row of the account `index` to its status. A mute that has ended is
+/// part of it, because a wrong clock would hide one that `since` never delivers again.
+pub fn build_status_finder(state: &CellState, index: u32) -> impl Fn(&Row) -> RowStatus {
     let settings = &state.messaging.row_settings;
     let followed = LazyCell::new(move || {
         BTreeSet::from_iter(
@@ -100,7 +97,7 @@ pub fn build_status_finder(
         } else {
             ConversationState::Request
         };
-        RowStatus { state: row_state, muted_until: choices.muted_until.filter(|&it| it > now) }
+        RowStatus { state: row_state, muted_until: choices.muted_until }
     }
 }
 
@@ -113,7 +110,9 @@ pub fn should_notify(
     now: Timestamp,
 ) -> bool {
     let row = state.messaging.inboxes.get_row(owner, conversation);
-    row.is_some_and(|row| build_status_finder(state, owner.index, now)(row) == RowStatus::default())
+    let status = row.map(build_status_finder(state, owner.index));
+    status
+        .is_some_and(|it| it.state == ConversationState::Active && it.find_mute_end(now).is_none())
 }
 
 pub(super) fn update_row(
@@ -183,9 +182,8 @@ pub(crate) fn handle_block_changed(
     let requests = select_inline_requests(state, index, other, is_own_block);
     let mut keys =
         BTreeSet::from_iter(requests.iter().copied().chain([RowKey::Direct { peer: other }]));
-    for group in
-        select_inline_groups(state, owner, other).into_iter().map(|it| it.to_conversation(owner))
-    {
+    let groups = select_inline_groups(state, owner, other, is_own_block);
+    for group in groups.into_iter().map(|it| it.to_conversation(owner)) {
         let may_change_count = replace_withheld(state, owner, group, has_blocks);
         let may_show_other = |row: &Row| may_show_sender(state, owner, row, |it| it == other);
         let row = state.messaging.inboxes.get_row(owner, group);

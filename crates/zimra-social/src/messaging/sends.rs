@@ -103,16 +103,12 @@ pub(super) fn check_sender(
         Some(peer) => is_blocked_between(state, sender, peer),
         None => {
             let conversations = &state.messaging.conversations;
-            let group = conversations
-                .get_group(conversation)
-                .filter(|group| group.get_member(sender).is_some());
-            let members = &group
+            let mut recipients = list_recipients(state, conversation, sender)
                 .ok_or_else(|| conversations.create_membership_error(conversation, sender))?
-                .members;
-            let mut recipients = members.iter().filter(|member| member.account != sender);
+                .peekable();
             state.clock.get_rules() >= Rules::V0_5
-                && members.len() > 1
-                && recipients.all(|member| is_blocked_between(state, sender, member.account))
+                && recipients.peek().is_some()
+                && recipients.all(|it| is_blocked_between(state, sender, it))
         }
     };
     if is_blocked { Err(ErrorCode::Blocked.into()) } else { Ok(()) }
@@ -125,13 +121,31 @@ pub fn list_unchecked_recipients(
     conversation: ConversationKey,
     sender: AccountKey,
 ) -> Vec<AccountKey> {
-    let group = state.messaging.conversations.get_group(conversation);
+    let mut unchecked = Vec::new();
+    let recipients = list_recipients(state, conversation, sender).into_iter().flatten();
+    for recipient in recipients.filter(|&it| !is_blocked_between(state, sender, it)) {
+        if [recipient.cell, sender.cell].contains(&state.cell) {
+            return Vec::new();
+        }
+        unchecked.push(recipient);
+    }
+    unchecked
+}
+
+/// Lists the other accounts that the records of `group` show as members, or returns `None` unless `sender` is one.
+/// An unconfirmed member gets the records from its addition on, so it is a recipient too.
+fn list_recipients(
+    state: &CellState,
+    group: ConversationKey,
+    sender: AccountKey,
+) -> Option<impl Iterator<Item = AccountKey>> {
+    let conversations = &state.messaging.conversations;
     let members =
-        group.filter(|it| it.get_member(sender).is_some()).map_or(&[][..], |it| &it.members);
-    let recipients = members.iter().map(|member| member.account).filter(|&it| it != sender);
-    let unblocked = recipients.filter(|&it| !is_blocked_between(state, sender, it));
-    let is_checked = unblocked.clone().any(|it| [it.cell, sender.cell].contains(&state.cell));
-    if is_checked { Vec::new() } else { unblocked.collect() }
+        &conversations.get_group(group).filter(|it| it.get_member(sender).is_some())?.members;
+    let unconfirmed = (state.clock.get_rules() >= Rules::V0_7).then_some(group).into_iter();
+    let unconfirmed = unconfirmed.flat_map(|it| conversations.list_unconfirmed_roles(it));
+    let accounts = members.iter().map(|it| it.account).chain(unconfirmed.map(|it| it.0));
+    Some(accounts.filter(move |&it| it != sender))
 }
 
 /// A block is committed in the cells of both accounts, one of which is a direct conversation's home.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::{AccountKey, CellId, PostKey, Timestamp};
 
 use super::{Effect, ReplyLink};
-use crate::engagement::{Omissions, RecordOmissions};
+use crate::engagement::{Omission, RecordOmissions};
 use crate::streams::StreamKey;
 use crate::{CellState, Effects, engagement};
 
@@ -34,12 +34,10 @@ pub fn list_removed_replies(state: &CellState, parent: PostKey) -> BTreeSet<Post
     links.map_while(|(link, ())| (link.parent == parent).then_some(link.reply)).collect()
 }
 
-/// The removal also omits the reply's notification, if that has arrived.
+/// The removal also omits the reply's notification, even one that has yet to arrive.
 pub(super) fn remove_reply(state: &mut CellState, link: ReplyLink, effects: &mut Effects) {
-    let recipient = link.parent.author;
-    let sequence = state.streams.get_last_sequence(StreamKey::Notifications(recipient));
-    let omissions = Omissions::from_item(sequence, link.reply.author.cell);
-    engagement::record_omissions(state, RecordOmissions(recipient.index, omissions));
+    let (index, added) = (link.parent.author.index, vec![Omission::RemovedReply(link.reply)]);
+    engagement::record_omissions(state, RecordOmissions { index, added, ..Default::default() });
     queue_removal(state, link, effects);
 }
 

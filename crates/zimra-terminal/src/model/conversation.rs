@@ -1,5 +1,7 @@
 //! Conversations, messages and events.
 
+use std::time::SystemTime;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zimra_client::{Acknowledged, api};
@@ -171,7 +173,7 @@ impl From<api::Conversation> for Conversation {
             peer_delivered_sequence: positions.map(|it| it.delivered_sequence),
             peer_read_sequence: positions.map(|it| it.read_sequence),
             state: conversation.status.state.into(),
-            muted_until: conversation.status.muted_until.map(Time),
+            muted_until: conversation.status.find_mute_end(SystemTime::now().into()).map(Time),
             members: conversation.members.map(convert_items),
         }
     }
@@ -387,9 +389,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn unresolved_conversation_has_null_numbers() {
-        let conversation = api::Conversation {
+    fn create_unresolved_conversation() -> api::Conversation {
+        api::Conversation {
             conversation_id: zimra_protocol::ConversationId([0; 16]),
             kind: api::ConversationKind::Unresolved,
             last_message: None,
@@ -399,7 +400,21 @@ mod tests {
             peer_positions: api::PeerPositions::default(),
             status: api::RowStatus::default(),
             members: None,
-        };
+        }
+    }
+
+    #[test]
+    fn mute_is_present_only_until_its_end() {
+        for (end, is_present) in [(1, false), (u64::MAX, true)] {
+            let mut conversation = create_unresolved_conversation();
+            conversation.status.muted_until = Some(zimra_protocol::Timestamp(end));
+            assert_eq!(Conversation::from(conversation).muted_until.is_some(), is_present);
+        }
+    }
+
+    #[test]
+    fn unresolved_conversation_has_null_numbers() {
+        let conversation = create_unresolved_conversation();
         let json = serde_json::to_value(Conversation::from(conversation)).unwrap();
         assert_eq!(json["kind"], "unresolved");
         for name in ["last_sequence", "read_sequence", "unread_count"] {

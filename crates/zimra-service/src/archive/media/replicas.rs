@@ -22,7 +22,7 @@ use crate::archive::PartitionId;
 use crate::archive::calls::BACKGROUND_OPTIONS;
 use crate::archive::candidates::is_quorum;
 use crate::archive::placement::Placement;
-use crate::archive::reader::{estimate_reply_time, query_holders};
+use crate::archive::reader::{Quorum, estimate_reply_time, query_holders};
 use crate::{Service, WorkerCall, WorkerReply};
 
 /// An incomplete upload, and where its cell wants it stored.
@@ -249,7 +249,8 @@ impl FileLocation {
         range: Range<usize>,
     ) -> Result<FileBytes, Error> {
         let call = ReadFile { range, ..self.0 };
-        let mut replies = query_holders(service, call.partition, call.placement, call, 1).await?;
+        let mut replies =
+            query_holders(service, call.partition, call.placement, call, Quorum::Nearest).await?;
         replies.pop().flatten().ok_or_else(create_not_found_error)
     }
 }

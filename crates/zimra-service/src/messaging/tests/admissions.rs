@@ -163,3 +163,20 @@ fn deleted_blocker_reveals_no_withheld_title() {
         }
     }
 }
+
+#[test]
+fn unconfirmed_member_is_a_recipient_of_a_sender_that_all_others_have_blocked() {
+    let cluster = create_cluster();
+    let [creator, sender] = ["creator", "sender"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let user = TestUser::sign_up(&cluster, "user", DHAKA);
+    user.set_cell_reachable(false);
+    let [id, left_id] =
+        ["1", "2"].map(|it| creator.create_conversation(&[sender, user], Some(it)).unwrap());
+    remove_member(creator, left_id, user);
+    sender.set_blocked(creator, true);
+    sender.send_text(id, "hello").unwrap();
+    assert_eq!(sender.send_text(left_id, "hello").err(), Some(ErrorCode::Blocked));
+    user.set_cell_reachable(true);
+    cluster.advance_time(10 * DELIVERY_TIME);
+    assert_eq!(list_texts(user, id), ["hello"]);
+}

@@ -25,8 +25,13 @@ fn clock_that_is_ahead_ends_no_mute() {
         cluster.set_clock_offset(1);
         user.execute(ConversationRequest::UpdateRow { conversation_id, is_hidden, muted_until })
             .unwrap();
-        cluster.set_clock_offset(0);
-        assert_eq!(user.get_conversation(conversation_id).unwrap().status.muted_until, expected);
+        for offset_hours in [1, 0] {
+            cluster.set_clock_offset(offset_hours);
+            let rows = user.list_conversations(SyncPosition::Newest, 20).items;
+            for row in [&rows[0], &user.get_conversation(conversation_id).unwrap()] {
+                assert_eq!(row.status.muted_until, expected);
+            }
+        }
     }
 }
 

@@ -114,6 +114,34 @@ fn since_delivers_no_row_after_the_block_of_a_stranger() {
     assert_eq!((page.items.len(), page.has_more), (0, false));
 }
 
+#[test]
+fn pages_by_since_end_while_a_stranger_toggles_a_block_and_deliver_the_readers_own_block() {
+    let cluster = create_cluster();
+    let (reader, sender) = create_groups(&cluster, LAGOS);
+    let stranger = TestUser::sign_up(&cluster, "dara", LAGOS);
+    let (mut rows, mut cursor) = list_rows(reader);
+    // A page has the time for one step of a pass.
+    cluster.set_commit_delay(Duration::from_millis(600));
+    for page_index in 0.. {
+        assert!(page_index < 30, "the pages do not end");
+        stranger.set_blocked(reader, page_index % 2 == 0);
+        if page_index == 1 {
+            reader.set_blocked(sender, true);
+        }
+        let page = reader.list_conversations(SyncPosition::Since(cursor), 200);
+        rows.extend(page.items.into_iter().map(|it| (it.conversation_id, it)));
+        cursor = page.since_cursor;
+        if page_index == 0 {
+            let stream = reader.subscribe(Some(cursor));
+            cluster.advance_time(DELIVERY_TIME);
+            assert!(page.has_more && stream.take_events().is_empty());
+        } else if !page.has_more {
+            break;
+        }
+    }
+    assert_eq!(count_unread(&rows), GROUP_COUNT);
+}
+
 /// Returns a reader, and the creator of its [`GROUP_COUNT`] unused groups.
 fn create_unused_groups(cluster: &TestCluster) -> (TestUser<'_>, TestUser<'_>) {
     let [reader, creator] = ["amara", "bashir"].map(|it| TestUser::sign_up(cluster, it, LAGOS));

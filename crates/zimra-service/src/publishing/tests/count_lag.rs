@@ -31,7 +31,7 @@ fn repeat_read<T>(cluster: &TestCluster, duration_s: u32, read: impl Fn() -> T) 
 }
 
 /// Returns the archive holders of the first of `users`, after moving all their cells off those.
-fn move_cells_off_archive(users: &[TestUser]) -> Vec<SatelliteId> {
+pub(super) fn move_cells_off_archive(users: &[TestUser]) -> Vec<SatelliteId> {
     let (cluster, cell) = (users[0].cluster, users[0].key.cell);
     let holders = cluster.get_holder(cell).list_archive_holders(cell)[0].holders.to_vec();
     for user in users {
@@ -117,6 +117,16 @@ fn new_holder_refetches_its_earlier_copy_after_more_changes_than_the_cell_keeps(
     assert_eq!(list_feed_likes(bob, 20), [1]);
 }
 
+/// Returns the counts of each post of `result`, or none for a retry signal.
+fn list_read_counts(result: Result<Response, ErrorCode>) -> Vec<[u32; 3]> {
+    match result {
+        Ok(Response::Post(post, _)) => vec![list_counts(&post)],
+        Ok(Response::Posts(page)) => page.items.iter().map(list_counts).collect(),
+        Err(ErrorCode::Unavailable) => Vec::new(),
+        result => panic!("expected posts, got {result:?}"),
+    }
+}
+
 #[test]
 fn failed_search_never_hides_counts_whose_entry_was_evicted() {
     let cluster = TestCluster::new();
@@ -141,8 +151,16 @@ fn failed_search_never_hides_counts_whose_entry_was_evicted() {
     holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, false));
     let requests =
         [PostRequest::GetPost { post_id }, PostRequest::GetPosts { post_ids: vec![post_id] }];
-    for request in requests.into_iter().chain([list_oldest(cursor)]) {
-        assert_eq!(bob.execute(request).err(), Some(ErrorCode::Unavailable));
+    let requests = Vec::from_iter(requests.into_iter().chain([list_oldest(cursor)]));
+    cluster.set_reachable(holders[2], false);
+    for request in &requests {
+        let counts = list_read_counts(bob.execute(request.clone()));
+        assert!(counts.iter().all(|it| *it == [1, 0, 0]), "{counts:?}");
+    }
+    cluster.set_reachable(holders[2], true);
+    for request in requests {
+        let counts = list_read_counts(bob.execute(request));
+        assert!(!counts.is_empty() && counts.iter().all(|it| *it == [1, 0, 0]), "{counts:?}");
     }
     holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, true));
     assert_eq!(get_counts(bob, post_id), [1, 0, 0]);

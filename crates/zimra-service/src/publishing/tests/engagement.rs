@@ -186,9 +186,11 @@ fn feed_gets_archived_counts_when_their_holders_return() {
         let page = load_page(bob, SyncPosition::Newest, 20).unwrap();
         page.items.iter().map(|post| list_counts(post)[0]).sum()
     };
-    holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, false));
+    // This caches the posts on their author's holder.
+    assert_eq!(get_texts(alice, &post_ids).len(), 20);
+    holders.iter().for_each(|&holder| cluster.set_reachable(holder, false));
     assert_eq!(count_likes(), 8, "only the counts in the cell are readable");
-    holders[..2].iter().for_each(|&holder| cluster.set_reachable(holder, true));
+    cluster.set_reachable(holders[2], true);
     cluster.advance_time(Duration::from_secs(30));
     assert_eq!(count_likes(), 20);
 }

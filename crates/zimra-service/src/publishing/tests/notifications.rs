@@ -3,9 +3,9 @@
 use zimra_protocol::PostKey;
 use zimra_social::streams::StreamKey;
 
+use super::count_lag::move_cells_off_archive;
 use super::engagement::{
-    FIRST_PAGE, create_repost, describe_notifications, get_texts, load_notifications, set_liked,
-    wait_for_tail,
+    create_repost, describe_notifications, get_texts, load_notifications, set_liked, wait_for_tail,
 };
 use super::*;
 use crate::testing::user::PASSWORD;
@@ -106,8 +106,48 @@ fn omitted_items_do_not_return_while_their_cell_is_unreachable() {
         assert_eq!(describe_notifications(alice), ["Mention  1"]);
         carol.set_cell_reachable(true);
         bob.set_cell_reachable(false);
-        let result = alice.execute(PostRequest::ListNotifications { page: FIRST_PAGE });
-        assert_eq!(result, Err(ErrorCode::Unavailable));
+        let items = load_notifications(alice).items;
+        assert_eq!(Vec::from_iter(items.iter().map(|it| it.actor.account_id)), [carol.id]);
+    }
+}
+
+#[test]
+fn outage_omits_only_the_items_that_the_last_page_has_omitted() {
+    let cluster = TestCluster::new();
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let [_, post_id] = [(); 2].map(|()| create_post(bob, "@alice"));
+    delete_post(bob, post_id).unwrap();
+    for (is_suspended, item_count) in [(false, 1), (true, 0), (false, 1)] {
+        set_suspended(bob, is_suspended);
+        wait_for_delivery(&cluster);
+        assert_eq!(load_notifications(alice).items.len(), item_count);
+        cluster.move_lease(alice.key.cell);
+        bob.set_cell_reachable(false);
+        assert_eq!(load_notifications(alice).items.len(), item_count);
+        bob.set_cell_reachable(true);
+    }
+    assert!(cluster.get_state(alice.key.cell).omitted_notifications.is_empty());
+}
+
+#[test]
+fn removed_reply_leaves_the_notifications_without_its_cell_or_two_archive_holders() {
+    for is_cell_down in [false, true] {
+        let cluster = TestCluster::new();
+        let [alice, bob, carol] = sign_up_users(&cluster);
+        let post_id = create_post(alice, "post");
+        let [_, reply_id] = [carol, bob].map(|it| create_reply(it, "a", Some(post_id)).unwrap());
+        wait_for_delivery(&cluster);
+        alice.execute(PostRequest::RemoveReply { post_id, reply_id }).unwrap();
+        wait_for_tail(alice, StreamKey::Replies(PostKey { author: alice.key, sequence: 1 }));
+        let holders = move_cells_off_archive(&[alice, bob, carol]);
+        match is_cell_down {
+            true => bob.set_cell_reachable(false),
+            false => holders[..2].iter().for_each(|&it| cluster.set_reachable(it, false)),
+        }
+        for _ in 0..2 {
+            assert_eq!(describe_notifications(alice), ["Reply carol 1"]);
+            assert!(cluster.get_state(alice.key.cell).omitted_notifications.is_empty());
+        }
     }
 }
 
