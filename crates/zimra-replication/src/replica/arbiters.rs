@@ -3,7 +3,7 @@
 //! Two events leave no trace on the voters that may later return. A forced recovery happens without
 //! them, and a fixed group on three empty disks looks new. So the leader of a forced recovery, and
 //! every leader of a fixed group, writes its term into a tombstone on each arbiter. An election
-//! without a surviving voter reads it from at least half of them: `witnesses.rs`.
+//! without a surviving voter reads it from half of them or more: `witnesses.rs`.
 
 use std::time::Duration;
 

@@ -283,7 +283,7 @@ impl<M: StateMachine> Replica<M> {
         } else if ballot.has_unusable_grant(&self.log) {
             Some(WitnessQuorum::AllButOne)
         } else if is_recovery && !ballot.has_surviving_voter(&self.log) {
-            Some(if shares_host { WitnessQuorum::AllButOne } else { WitnessQuorum::HalfOfArbiters })
+            Some(if shares_host { WitnessQuorum::AllButOne } else { WitnessQuorum::Arbiters })
         } else {
             (is_recovery || self.has_missed_forced_recovery(ballot))
                 .then_some(WitnessQuorum::Scheduled)

@@ -48,7 +48,7 @@ impl<M: StateMachine> Replica<M> {
         let mut satellites = membership.list_satellites().to_vec();
         satellites.extend(election.newest_history.list_satellites());
         if std::mem::replace(&mut election.has_searched_copy, true) {
-            let quorum = WitnessQuorum::HalfOfArbiters;
+            let quorum = WitnessQuorum::Arbiters;
             satellites
                 .extend(Witnesses::new(context, self.group, membership, quorum).list_unanswered());
         }

@@ -12,7 +12,8 @@
 //! A forced recovery can supersede a membership without the knowledge of any of its satellites. So a
 //! recovery on good disks asks too, but only where the group would be running, and for a limited time.
 //! If no voter has survived, the operator may have stopped them all for a forced recovery. The
-//! candidate then waits for half of the arbiters, a majority of which would have its term.
+//! candidate then waits for so many arbiters that a recovery on the others is unlikely: see
+//! `has_enough_arbiters`.
 //!
 //! Retired slots are not asked, because their disks are gone. A new satellite may have taken such a
 //! slot and the group, so a witness counts only if it has the candidate's slot table.
@@ -35,8 +36,8 @@ pub(super) const SCHEDULED_WITNESS_COUNT: usize = 12;
 pub(super) enum WitnessQuorum {
     /// Those that the satellites nearest in the schedule give within `election_timeout`.
     Scheduled,
-    /// The same, and those of at least half of the arbiters however long they take.
-    HalfOfArbiters,
+    /// The same, and those of enough arbiters however long they take.
+    Arbiters,
     /// All but those of one satellite, or of one of three or more hosts.
     AllButOne,
     All,
@@ -59,7 +60,7 @@ impl Witnesses {
         quorum: WitnessQuorum,
     ) -> Self {
         let (members, count) = match quorum {
-            WitnessQuorum::Scheduled | WitnessQuorum::HalfOfArbiters => {
+            WitnessQuorum::Scheduled | WitnessQuorum::Arbiters => {
                 (Satellites::new(), SCHEDULED_WITNESS_COUNT)
             }
             _ => (membership.list_satellites(), MAX_WITNESS_COUNT),
@@ -70,7 +71,7 @@ impl Witnesses {
         satellites.retain(is_witness);
         (context.sort_witnesses)(group, &members, &mut satellites);
         satellites.truncate(count);
-        if quorum >= WitnessQuorum::HalfOfArbiters {
+        if quorum >= WitnessQuorum::Arbiters {
             satellites.extend(context.arbiters.iter().copied().filter(is_witness));
         }
         if let Some(policy) = &context.standby_policy {
@@ -115,14 +116,24 @@ impl Witnesses {
         let has_timed_out = self.started_at + context.config.election_timeout <= context.now;
         match quorum {
             WitnessQuorum::Scheduled => has_timed_out,
-            WitnessQuorum::HalfOfArbiters => {
-                let silent = context.arbiters.iter().filter(|it| self.unanswered.contains(it));
-                has_timed_out && 2 * silent.count() <= context.count_active_arbiters()
-            }
+            WitnessQuorum::Arbiters => has_timed_out && self.has_enough_arbiters(context),
             WitnessQuorum::AllButOne => {
                 hosts.all(|host| host == first_host && context.has_three_hosts())
             }
             WitnessQuorum::All => false,
         }
+    }
+
+    /// Only a forced recovery that has reached none but the silent arbiters goes unnoticed. They may be
+    /// those of one host, which must stop no restart, or a quarter, like the slots that may be vacant.
+    /// On fewer than four hosts they may be half.
+    fn has_enough_arbiters<M: StateMachine>(&self, context: &Context<M>) -> bool {
+        let silent = context.arbiters.iter().filter(|it| self.unanswered.contains(it));
+        let hosts = Vec::from_iter(silent.map(|it| context.hosts.get(usize::from(it.0))));
+        let arbiter_count = context.count_active_arbiters();
+        2 * hosts.len() <= arbiter_count
+            && (4 * hosts.len() <= arbiter_count
+                || hosts.iter().all(|host| *host == hosts[0])
+                || !context.hosts.iter().any(|&host| host >= 3))
     }
 }

@@ -56,11 +56,28 @@ fn recovery_with_a_surviving_voter_does_not_need_the_other_satellites() {
 }
 
 #[test]
-fn recovery_on_good_disks_needs_only_half_of_the_arbiters() {
-    let mut cluster = Cluster::start_with(8, Config::default(), 1);
-    (0..8).for_each(|node| cluster.crash(node));
-    (0..4).for_each(|node| cluster.restart(node));
-    cluster.wait_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+fn recovery_on_good_disks_needs_three_quarters_of_the_arbiters_or_all_hosts_but_one() {
+    for (hosts, running_count, is_served) in [
+        ([0, 1, 2, 3, 4, 5, 6, 7], 6, true),
+        ([0, 1, 2, 3, 4, 5, 6, 7], 5, false),
+        ([0, 1, 2, 0, 1, 3, 3, 3], 5, true),
+        ([0, 1, 2, 0, 1, 2, 0, 1], 4, true),
+    ] {
+        let mut cluster = start_on_hosts(&hosts);
+        (0..8).for_each(|node| cluster.crash(node));
+        (0..running_count).for_each(|node| cluster.restart(node));
+        let result = cluster.run_until(from_ms(2000), |cluster| cluster.find_readable().is_some());
+        assert_eq!(result, is_served, "{hosts:?}, {running_count} running");
+    }
+}
+
+fn start_on_hosts(hosts: &[u16]) -> Cluster {
+    let mut cluster = Cluster::new(hosts.len(), Config::default(), 1);
+    cluster.hosts = hosts.to_vec();
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    cluster.write(0, 0);
+    cluster
 }
 
 #[test]
@@ -188,20 +205,29 @@ fn recovery_that_reaches_no_satellite_of_the_previous_recovery_counts_both() {
     assert_eq!(count, 2, "the second recovery skips the same numbers");
 }
 
-/// The voters cannot tell this from `recovery_on_good_disks_needs_only_half_of_the_arbiters`.
-#[test]
-#[should_panic(expected = "the lost voters serve")]
-fn lost_majority_that_starts_first_elects_no_holder() {
-    let mut cluster = Cluster::start();
+/// Loses `lost_nodes`, recovers the group on nodes 3 to 5, stops those, and starts the lost ones.
+fn assert_lost_voters_wait(mut cluster: Cluster, lost_nodes: &[usize]) {
     cluster.set_placement(build_placement(0, [0, 1, 2], &[3]));
     cluster.wait_for_convergence();
-    [0, 1, 2, 6].into_iter().for_each(|node| cluster.crash(node));
+    lost_nodes.iter().for_each(|&node| cluster.crash(node));
     cluster.run_for(from_ms(1000));
     recover_group(&mut cluster, 3, [3, 4, 5], 1);
     (3..6).for_each(|node| cluster.crash(node));
-    [0, 1, 2, 6].into_iter().for_each(|node| cluster.restart(node));
+    lost_nodes.iter().for_each(|&node| cluster.restart(node));
     cluster.run_for(from_ms(5000));
     assert_eq!(cluster.find_readable(), None, "the lost voters serve");
+}
+
+#[test]
+fn lost_majority_that_starts_first_elects_no_holder() {
+    assert_lost_voters_wait(start_on_hosts(&[0, 1, 2, 3, 4, 5, 6]), &[0, 1, 2, 6]);
+}
+
+/// The voters cannot tell this from a restart while one host is down.
+#[test]
+#[should_panic(expected = "the lost voters serve")]
+fn all_hosts_but_one_that_were_lost_and_start_first_elect_no_holder() {
+    assert_lost_voters_wait(start_on_hosts(&[0, 1, 2, 3, 3, 3, 0]), &[0, 1, 2, 6]);
 }
 
 #[test]
