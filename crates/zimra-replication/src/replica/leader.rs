@@ -49,6 +49,9 @@ pub(super) struct Leader {
     pub(super) term_start_index: u64,
     /// Whether the lease came by transfer, together with the previous leader's commit index.
     pub(super) is_by_transfer: bool,
+    pub(super) acquired_at: MonotonicTime,
+    /// Whether a quorum has entries beyond `Replica::find_commit_limit`, which also rises with time.
+    is_commit_limited: bool,
     /// When the leader resigns, unless it regains its quorum.
     pub(super) resign_at: Option<MonotonicTime>,
     /// Set in a fixed group, and in the term of a forced recovery.
@@ -93,6 +96,8 @@ impl<M: StateMachine> Replica<M> {
             synced_index: 0,
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,
+            acquired_at: context.now,
+            is_commit_limited: false,
             resign_at: None,
             announcement,
             shipper: Shipper::new(context.now),
@@ -318,12 +323,16 @@ impl<M: StateMachine> Replica<M> {
         let RoleState::Leader(leader) = &self.role else { return };
         context.ticket_progress.version += 1;
         let membership = self.log.get_membership();
-        let index = membership.compute_quorum_index(|voter| {
+        let quorum_index = membership.compute_quorum_index(|voter| {
             if voter == self.member || Defect::AcknowledgeBeforeSecondSync.is_enabled() {
                 return leader.synced_index;
             }
             leader.find_voter_progress(voter).map_or(0, |progress| progress.match_index)
         });
+        let index =
+            self.find_commit_limit(context, leader).map_or(quorum_index, |it| it.min(quorum_index));
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        leader.is_commit_limited = index < quorum_index;
         // Counting copies of an earlier term's entry is unsafe if a leader of a term in between
         // could still overwrite it. A transfer leaves no term in between.
         let may_count = index >= leader.term_start_index || leader.is_by_transfer;
@@ -379,8 +388,11 @@ impl<M: StateMachine> Replica<M> {
     ) -> Option<MonotonicTime> {
         self.resign_if_required(context);
         self.detect_congestion(context);
+        if matches!(&self.role, RoleState::Leader(leader) if leader.is_commit_limited) {
+            self.advance_commit(context);
+        }
         let RoleState::Leader(leader) = &self.role else { return None };
-        let resign_at = leader.resign_at;
+        let (resign_at, is_commit_limited) = (leader.resign_at, leader.is_commit_limited);
         let successor = self.converge_to_placement(context);
         if self.write_entries(context) {
             let (group, last) = (self.group, self.log.get_last());
@@ -398,10 +410,14 @@ impl<M: StateMachine> Replica<M> {
             Some(quorum) => quorum.hedge_at,
             None => self.retransmit_uncommitted(context),
         };
-        [needs_timer.then_some(context.next_heartbeat_at), resend_at, resign_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            (needs_timer || is_commit_limited).then_some(context.next_heartbeat_at),
+            resend_at,
+            resign_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Retransmits to the silent followers while a commit waits. Returns when to do so again.

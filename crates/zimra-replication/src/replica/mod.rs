@@ -20,6 +20,7 @@ mod quorum_choice;
 mod recorded_position;
 mod resignation;
 mod send_window;
+mod shared_hosts;
 mod standby;
 mod storage;
 mod transfer;

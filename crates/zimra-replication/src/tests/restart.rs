@@ -404,6 +404,42 @@ fn write_of_a_holder_that_shares_its_host_is_acknowledged_by_the_other_host() {
     assert_eq!(cluster.count_commands(2), Some(2));
 }
 
+/// Returns a group whose voters 0 and 1 share one of three hosts. Node 3 is on the host of voter 2.
+fn start_on_two_of_three_hosts() -> Cluster {
+    let mut cluster = Cluster::new(6, Config::default(), 1);
+    cluster.hosts = vec![0, 0, 1, 1, 0, 2];
+    cluster.create_group();
+    cluster.wait_for_convergence();
+    cluster.run_for(from_ms(1000));
+    cluster
+}
+
+#[test]
+fn on_three_hosts_no_command_is_acknowledged_before_a_second_host_has_it() {
+    for successor in [0, 1] {
+        let mut cluster = start_on_two_of_three_hosts();
+        let command_count = cluster.count_commands(0);
+        cluster.crash(2);
+        cluster.propose(0, 0).unwrap();
+        cluster.set_placement(build_placement(successor, [0, 1, 2], &[]));
+        cluster.run_for(from_ms(500));
+        assert_eq!([0, 1].map(|node| cluster.count_commands(node)), [command_count; 2]);
+        cluster.set_placement(build_placement(successor, [0, 1, 3], &[]));
+        cluster.wait_until(from_ms(500), |it| it.count_commands(successor) > command_count);
+        cluster.wait_for_convergence();
+    }
+}
+
+#[test]
+fn group_that_awaits_a_second_host_moves_to_the_only_running_one() {
+    let mut cluster = start_on_two_of_three_hosts();
+    [2, 3, 5].into_iter().for_each(|node| cluster.crash(node));
+    cluster.propose(0, 0).unwrap();
+    cluster.set_placement(build_placement(0, [0, 1, 4], &[]));
+    cluster.wait_for_convergence();
+    cluster.write(0, 0);
+}
+
 /// Returns the number of commands that the group loses, or `None` if it stays unavailable, when
 /// nodes 0 and 1 are rolled back to before one write. Node 2 loses power `delay_ms` after that write.
 fn count_losses_of_two_old_disks(delay_ms: u64) -> Option<usize> {
