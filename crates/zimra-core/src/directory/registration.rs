@@ -2,9 +2,9 @@
 //!
 //! Safety argument: a claimed cell has replicas on at least two satellites. So once all satellites but
 //! one have listed their replicas, a cell without an entry does not exist. Until then the shard
-//! permits no new cell. Hosts prove nothing, because a cell's voters share them while others are down.
+//! permits no new cell, and no new handle, which such a cell may have.
+//! Hosts prove nothing, because a cell's voters share them while others are down.
 //! Retired slots are skipped, provided that those which answer have the same slot table.
-//! It permits no new handle until every cell that has a reachable replica has listed its own.
 //! For a cell without an entry, it records the forced recoveries that arbiters or the operator know of.
 
 use std::cell::Ref;
@@ -112,10 +112,11 @@ impl Registration<'_> {
         if !cells.is_subset(registered_cells) {
             return Err(ErrorCode::Unavailable.into());
         }
-        let key =
-            if is_complete { DirectoryKey::Registration } else { DirectoryKey::RegisteredHandles };
+        if !is_complete {
+            return Ok(());
+        }
         let entry = DirectoryEntry::Registration { is_pending: false };
-        self.propose_command(DirectoryState::encode_claim(&key, entry)).await
+        self.propose_command(DirectoryState::encode_claim(&DirectoryKey::Registration, entry)).await
     }
 
     /// Commits the highest of `recovery_counts` for each cell of this shard that has no entry.

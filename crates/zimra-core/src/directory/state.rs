@@ -17,7 +17,7 @@ pub(crate) enum DirectoryKey {
     Handle(Box<str>),
     /// Exists once the shard has had a forced recovery.
     Registration,
-    /// Exists once the handles of all known cells are registered after the last forced recovery.
+    /// Versions up to 0.6.0 permitted new handles with this entry, once those of the reachable cells were registered.
     RegisteredHandles,
     RecoveryCount,
     /// Exists, in the cell's shard, if a registration found recoveries of a cell that had no entry.

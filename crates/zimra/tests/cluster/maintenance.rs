@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::faults::Fixture;
 use crate::harness::{DHAKA, Environment, LAGOS, Server, wait_until};
 use crate::http::{Conversation, User, get_text};
+use crate::operator_faults::retire_silent_satellites;
 
 /// Starts the host 127.0.0.`number` with a data directory of its own.
 pub(crate) fn start_host(environment: &Environment, number: u8) -> Server {
@@ -213,17 +214,15 @@ fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
             .expect_success(&format!("recover --directory-shard {shard} --accept-data-loss"));
     }
     environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+    retire_silent_satellites(&environment);
     let mut ada = User::sign_up_with_retries(&third, "ada");
 
     third.stop(Signal::TERM);
     let third = start_host(&environment, 3);
-    let _hosts = [1, 2].map(|number| {
-        fs::remove_dir_all(environment.get_path(&format!("host-{number}"))).unwrap();
-        start_host(&environment, number)
-    });
-    environment.expect_success("status --wait-healthy");
     ada.set_terminal(&third);
-    assert_eq!(ada.get("/v1/accounts/lookup?handle=ada")["account_id"], ada.account_id);
+    let path = "/v1/accounts/lookup?handle=ada";
+    wait_until("the shard is served", || ada.send_request("GET", path, "", json!(null)).0 != 503);
+    assert_eq!(ada.get(path)["account_id"], ada.account_id);
 }
 
 #[test]

@@ -149,8 +149,19 @@ fn recovered_directory_shard_has_the_cell_that_its_voter_missed() {
 fn recovered_directory_shard_gives_nobody_the_handle_that_its_voter_missed() {
     let cluster = LaggingDirectory::new();
     cluster.environment.expect_success(RECOVER_SHARD);
+    retire_silent_satellites(&cluster.environment);
     let stranger = User::sign_up_with_retries(&cluster.terminal, "rafi");
     assert_eq!(wait_for_sign_up_result(&stranger, "ada"), 409);
+}
+
+/// Retires the satellites that do not answer, for which a recovered directory shard waits. Returns their ids.
+pub(crate) fn retire_silent_satellites(environment: &Environment) -> Vec<Value> {
+    let ids = environment.get_status("")["unreachable"].as_array().unwrap().clone();
+    for id in &ids {
+        environment
+            .expect_success(&format!("retire --satellite {id} --accept-data-loss --timeout 0"));
+    }
+    ids
 }
 
 /// Returns the first status other than 503 of a sign-up at the terminal of `user`.
@@ -224,6 +235,7 @@ fn recovered_cell_that_is_then_lost_entirely_reuses_no_account_id() {
     recover_cell().stop(Signal::TERM);
     let first = recover_cell();
     environment.expect_success(RECOVER_SHARD);
+    retire_silent_satellites(environment);
     let chidi = User::sign_up_with_retries(&first, "chidi");
     first.stop(Signal::TERM);
 
@@ -240,13 +252,11 @@ fn recovered_cell_that_is_then_lost_entirely_reuses_no_account_id() {
     }
 }
 
-/// See journal/limits-of-unique-ids.md.
 #[test]
-#[should_panic(expected = "the handle has a second owner")]
 fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {
     let environment = &create_three_host_cluster();
     let [first, second, third] = start_healthy_hosts(environment);
-    User::sign_up_with_retries(&third, "chidi");
+    let mut stranger = User::sign_up_with_retries(&third, "chidi");
     environment.expect_success("status --wait-healthy");
     third.stop(Signal::TERM);
     User::sign_up_with_retries(&environment.start_terminal(DHAKA), "ada");
@@ -255,8 +265,16 @@ fn handle_in_an_unreachable_cell_is_not_taken_after_a_directory_recovery() {
     for group in ["--directory-shard 0", "--directory-shard 1", &format!("--at {LAGOS}")] {
         environment.expect_success(&format!("recover {group} --accept-data-loss"));
     }
-    let stranger = User::sign_up_with_retries(&third, "rafi");
+    stranger.set_terminal(&third);
+    let body = json!({"handle": "ada", "password": "another password"});
+    for _ in 0..2 {
+        let status =
+            stranger.with_token("").send_request("POST", "/v1/accounts", "", body.clone()).0;
+        assert_eq!(status, 503, "the handle has a second owner");
+    }
+    let _hosts = [1, 2].map(|number| start_host(environment, number));
     assert_eq!(wait_for_sign_up_result(&stranger, "ada"), 409, "the handle has a second owner");
+    User::sign_up_with_retries(&third, "rafi");
 }
 
 #[test]
@@ -313,6 +331,7 @@ fn cell_that_returns_after_the_registration_claims_its_entry_again() {
 fn recovered_directory_shard_serves_without_its_first_voters() {
     let LaggingDirectory { environment, terminal, survivor, .. } = &LaggingDirectory::new();
     environment.expect_success(RECOVER_SHARD);
+    retire_silent_satellites(environment);
     wait_until("the shard has three voters", || {
         !environment.get_status("")["under_replicated"].to_string().contains("directory_shard")
     });
@@ -339,6 +358,7 @@ fn directory_shard_that_is_recovered_from_a_new_voter_commits_again() {
     kill_satellite(environment, holder, UNLIMITED_MS);
     wait_until("the shard is unavailable", || find_shard("unavailable").is_some());
     environment.expect_success(RECOVER_SHARD);
+    retire_silent_satellites(environment);
     User::sign_up_with_retries(terminal, "rafi");
 }
 
