@@ -50,7 +50,7 @@ pub(crate) struct Groups {
     pub(crate) is_disk_full: Cell<bool>,
     /// Until this time, a slow link or disk, or a shortage of CPU time, keeps leases, replicas and clients away.
     pub(crate) impairment_expiry: Cell<Option<MonotonicTime>>,
-    /// Notified when the holder, readability or membership of any local replica changes.
+    /// Notified when the holder, readability or membership of any local replica changes, or an awaited standby answers.
     pub(crate) replica_changed: Event,
     unconfirmed_reads: RefCell<UnconfirmedReads<oneshot::Sender<bool>>>,
     /// The last result of `measure_network_delay`, and the heartbeat time until which it is valid.
@@ -222,6 +222,24 @@ impl Groups {
     pub(crate) async fn confirm_lease(&self, target: Target) -> bool {
         let Some(ticket) = self.create_ticket(target) else { return false };
         self.confirm_ticket(ticket).await
+    }
+
+    /// Waits until the standby of the served `target` has synced its present commits, or has failed.
+    pub(crate) async fn sync_standby(&self, target: Target) -> Result<(), Error> {
+        let lease @ (group, _) = self.get_served_lease(target).ok_or(ErrorCode::NotHolder)?;
+        let index = self.get_status(group).ok_or(ErrorCode::NotHolder)?.commit_index;
+        loop {
+            let now = self.worker.get_time().monotonic;
+            if self.get_served_lease(target) != Some(lease)
+                || self.engine.borrow().get_held_state(group).is_none()
+            {
+                return Err(ErrorCode::NotHolder.into());
+            }
+            if !self.engine.borrow_mut().request_standby_sync(now, group, index) {
+                return Ok(());
+            }
+            self.replica_changed.listen().await;
+        }
     }
 
     /// Wakes the tasks whose tickets have a result, and returns whether there was any.

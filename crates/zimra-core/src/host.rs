@@ -1,6 +1,7 @@
 //! The worker as the service sees it.
 
 use std::cell::Ref;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,6 +74,19 @@ impl Host for WorkerHost {
     fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, ()> {
         let groups = self.groups.clone();
         Box::pin(async move { _ = groups.confirm_lease(Target::Cell(cell)).await })
+    }
+
+    fn sync_standby(&self, cell: CellId, timeout: Duration) -> HostFuture<()> {
+        let (worker, groups) = (self.worker.clone(), self.groups.clone());
+        let deadline = worker.get_time().monotonic + timeout;
+        Box::pin(async move {
+            let sync = pin!(groups.sync_standby(Target::Cell(cell)));
+            worker.timers.run_until(deadline, sync).await.unwrap_or(Ok(()))
+        })
+    }
+
+    fn get_deadline(&self) -> MonotonicTime {
+        self.worker.get_task_deadline()
     }
 
     fn list_directory_voters(&self, shard: u16) -> Vec<SatelliteId> {

@@ -157,6 +157,8 @@ pub enum Event<M: StateMachine> {
     RecordedPositionRequired { group: GroupId },
     /// A standby copy waits for `Engine::finish_compaction`, with the checkpoint of `content`.
     CompactionRequired { group: GroupId, content: Box<StandbyContent> },
+    /// The result of `Engine::request_standby_sync` may have changed.
+    StandbyAnswered { group: GroupId },
     /// A checkpoint of `checkpoint_bytes` was received completely.
     ReplicaInstalled { group: GroupId, checkpoint_bytes: u64 },
     /// The engine no longer needs `state`, which may be too large to drop on a worker thread. The

@@ -47,6 +47,7 @@ pub enum CellCall {
     Media(media::CellCall),
     Push(push::CellCall),
     Moderation(crate::moderation::CellCall),
+    SyncStandby,
 }
 
 /// The reply to a [`CellCall`].
@@ -63,6 +64,7 @@ pub enum CellReply {
     Media(media::CellReply),
     Push(push::CellReply),
     Moderation(crate::moderation::CellReply),
+    StandbySynced,
 }
 
 /// A call to one worker of one satellite.
@@ -128,6 +130,7 @@ impl CellCall {
             ) => ARCHIVE_ROUND_TRIP,
             // The directory is as far away as the archive.
             Self::Accounts(accounts::CellCall::CreateAccount(_)) => ARCHIVE_ROUND_TRIP,
+            Self::SyncStandby => crate::standby::STANDBY_TIMEOUT,
             _ => Duration::ZERO,
         }
     }

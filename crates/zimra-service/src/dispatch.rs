@@ -16,6 +16,7 @@ use crate::{
 };
 use crate::{
     accounts, archive, clock, handoff_flush, media, messaging, moderation, outbox, publishing,
+    standby,
 };
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
@@ -97,6 +98,25 @@ impl Service {
         request: &Request,
         terminal: u64,
     ) -> Result<Response, Error> {
+        if standby::needs_standby(&request.operation) {
+            return Box::pin(self.handle_with_standby(request, terminal)).await;
+        }
+        self.dispatch_request(request, terminal).await
+    }
+
+    async fn handle_with_standby(
+        &self,
+        request: &Request,
+        terminal: u64,
+    ) -> Result<Response, Error> {
+        let response = self.dispatch_request(request, terminal).await?;
+        if let Some(cell) = standby::find_written_cell(self, request, &response) {
+            standby::wait_for_standby(self, cell).await;
+        }
+        Ok(response)
+    }
+
+    async fn dispatch_request(&self, request: &Request, terminal: u64) -> Result<Response, Error> {
         match &request.operation {
             Operation::Account(operation) => {
                 Box::pin(accounts::handle_request(self, request, operation, terminal)).await
@@ -149,6 +169,11 @@ impl Service {
             CellCall::Moderation(call) => Box::pin(moderation::handle_cell_call(self, cell, call))
                 .await
                 .map(CellReply::Moderation),
+            CellCall::SyncStandby => self
+                .host
+                .sync_standby(cell, standby::STANDBY_TIMEOUT)
+                .await
+                .map(|()| CellReply::StandbySynced),
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }

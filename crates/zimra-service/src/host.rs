@@ -56,6 +56,19 @@ pub trait Host {
     /// or until the lease of `cell` has ended.
     fn confirm_lease(&self, cell: CellId) -> LocalBoxFuture<'static, ()>;
 
+    /// Ships the commits of the held `cell` to its standby now. Resolves once that has synced them, or is
+    /// known to be unable to, or after `timeout`. It fails with `NotHolder` if the lease ends first.
+    fn sync_standby(
+        &self,
+        cell: CellId,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Result<(), Error>>;
+
+    /// Returns the time at which the request of the running task is abandoned.
+    fn get_deadline(&self) -> MonotonicTime {
+        MonotonicTime::NEVER
+    }
+
     /// Returns the committed state of any local replica, which may be stale.
     fn peek_cell(&self, cell: CellId) -> Option<Ref<'_, CellState>>;
 

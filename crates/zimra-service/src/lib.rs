@@ -36,6 +36,7 @@ mod recovery;
 mod reply_lists;
 mod reply_window;
 mod service;
+mod standby;
 mod steps;
 #[cfg(test)]
 mod testing;

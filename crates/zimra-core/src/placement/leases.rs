@@ -152,6 +152,7 @@ impl Leases {
             Event::RecordedPositionRequired { group } => {
                 self.progress.start_position_read(&self.service, group)
             }
+            Event::StandbyAnswered { .. } => _ = self.groups.replica_changed.notify(usize::MAX),
             Event::CompactionRequired { group, content } => self.start_compaction(group, *content),
             Event::ReplicaRemoved { group, state } => {
                 self.track_replica(group);

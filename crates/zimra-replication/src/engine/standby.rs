@@ -31,6 +31,15 @@ impl<M: StateMachine> Engine<M> {
         self.replicas.get(&group)?.measure_standby_lag(now)
     }
 
+    /// Ships the commits of a held `group` up to `index` without waiting for the interval. Returns `true`
+    /// while a standby that answers has yet to sync them. [`Event::StandbyAnswered`](crate::Event::StandbyAnswered)
+    /// then follows, unless that standby fails or the lease ends.
+    pub fn request_standby_sync(&mut self, now: MonotonicTime, group: GroupId, index: u64) -> bool {
+        self.set_time(now);
+        self.update_replica(group, |it, context| it.request_standby_sync(context, index))
+            == Some(true)
+    }
+
     /// Answers an [`Event::CompactionRequired`](crate::Event::CompactionRequired), with `None` if it failed.
     pub fn finish_compaction(
         &mut self,

@@ -21,7 +21,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn handle_receipt(
         &mut self,
-        context: &Context<M>,
+        context: &mut Context<M>,
         from: SatelliteId,
         receipt: Receipt,
     ) {
@@ -29,6 +29,13 @@ impl<M: StateMachine> Replica<M> {
             let source = ShippingSource { group: self.group, log, commit: self.commit, state };
             leader.shipper.handle_receipt(context, &source, from, receipt);
         }
+    }
+
+    pub(crate) fn request_standby_sync(&mut self, context: &Context<M>, index: u64) -> bool {
+        let RoleState::Leader(leader) = &mut self.role else { return false };
+        context.standby_policy.is_some()
+            && self.state.as_ref().is_some_and(M::needs_standby)
+            && leader.shipper.request_sync(context.now, index.min(self.commit.index))
     }
 
     pub(crate) fn measure_standby_lag(&self, now: MonotonicTime) -> Option<Duration> {

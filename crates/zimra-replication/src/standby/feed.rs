@@ -96,8 +96,12 @@ impl Feed {
 
     /// Returns whether a batch of entries could be sent now.
     pub(super) fn is_ready(&self) -> bool {
+        self.takes_entries() && self.request.is_none()
+    }
+
+    /// Returns whether entries continue the candidate's copy.
+    pub(super) fn takes_entries(&self) -> bool {
         self.role > FeedRole::Replaced
-            && self.request.is_none()
             && matches!(self.state, CopyState::Unknown | CopyState::Following(_))
     }
 

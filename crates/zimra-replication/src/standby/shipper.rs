@@ -8,8 +8,9 @@ use std::time::Duration;
 use zimra_protocol::hash::hash_integer;
 use zimra_protocol::{GroupId, MonotonicTime, SatelliteId, StateMachine};
 
-use super::feed::{Feed, FeedRole};
+use super::feed::{CopyState, Feed, FeedRole};
 use super::{Receipt, StandbyPolicy};
+use crate::Event;
 use crate::context::Context;
 use crate::log::{Log, Position};
 use crate::membership::{Member, ReplicaId};
@@ -39,6 +40,8 @@ pub(crate) struct Shipper {
     pub(crate) retained_index: u64,
     /// The lowest index after which a feed could send entries now.
     ready_index: u64,
+    /// Entries up to this index do not wait for the end of the interval, because a reply waits for them.
+    awaited_index: u64,
     /// Until then, only a full batch needs any work.
     deadline: MonotonicTime,
     next_batch_at: Option<MonotonicTime>,
@@ -53,6 +56,7 @@ impl Shipper {
         Self {
             retained_index: u64::MAX,
             ready_index: u64::MAX,
+            awaited_index: 0,
             deadline: now,
             next_batch_at: None,
             started_at: now,
@@ -66,14 +70,30 @@ impl Shipper {
         now - self.feeds.iter().filter_map(|it| it.confirmed_at).fold(self.started_at, Ord::max)
     }
 
+    /// Makes the entries up to `index` due. Returns whether they wait for a standby that may still sync them.
+    pub(crate) fn request_sync(&mut self, now: MonotonicTime, index: u64) -> bool {
+        if index > self.awaited_index {
+            (self.awaited_index, self.deadline) = (index, now);
+        }
+        let mut feeds = self.feeds.iter().filter(|it| self.candidates[0].contains(&it.satellite));
+        self.next_batch_at.is_none()
+            || !feeds
+                .clone()
+                .any(|it| matches!(it.state, CopyState::Following(end) if end >= index))
+                && feeds.any(|it| it.takes_entries() && it.failed_at.is_none())
+    }
+
     pub(crate) fn handle_receipt<M: StateMachine>(
         &mut self,
-        context: &Context<M>,
+        context: &mut Context<M>,
         source: &ShippingSource<'_, M>,
         from: SatelliteId,
         receipt: Receipt,
     ) {
         if let Some(feed) = self.feeds.iter_mut().find(|feed| feed.satellite == from) {
+            if feed.get_retained_index() < self.awaited_index {
+                context.emit(Event::StandbyAnswered { group: source.group });
+            }
             feed.handle_receipt(context, source, receipt);
             self.deadline = context.now;
         }
@@ -100,6 +120,7 @@ impl Shipper {
         self.deadline = self.next_batch_at?;
         (self.retained_index, self.ready_index) = (u64::MAX, u64::MAX);
         for feed in &mut self.feeds {
+            feed.is_due |= feed.is_ready() && feed.get_retained_index() < self.awaited_index;
             let deadline = advance_feed(context, source, feed);
             self.deadline = deadline.map_or(self.deadline, |it| it.min(self.deadline));
             if !feed.has_failed_for(now, timeout) || feed.is_ready() {

@@ -136,6 +136,9 @@ async fn perform_act(
             ));
         }
     }
+    if matches!(kind, ActKind::Suspend | ActKind::Delete) {
+        crate::standby::wait_for_standby(service, cell).await;
+    }
     Ok(ModerationResponse::Done)
 }
 

@@ -93,6 +93,10 @@ impl Host for TestHost {
         state.ok_or(ErrorCode::NotHolder.into())
     }
 
+    fn sync_standby(&self, _: CellId, _: Duration) -> LocalBoxFuture<'static, Result<(), Error>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn confirm_lease(&self, _: CellId) -> LocalBoxFuture<'static, ()> {
         ready(()).boxed_local()
     }

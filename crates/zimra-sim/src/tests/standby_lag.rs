@@ -1,15 +1,18 @@
-//! Without a fault, a standby copy never lags by more than is promised.
+//! Without a fault, a standby copy never lags by more than is promised, and has each acknowledged deletion.
 
 use std::time::Duration;
 
 use zimra_config::ClusterConfig;
 use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::ReplicaFilter;
+use zimra_protocol::api::{AccountRequest, Operation, PostRequest, Response};
 use zimra_protocol::timing::MAX_STANDBY_LAG;
 
 use super::creation::assert_sign_up_succeeds;
 use super::failover::{find_cell_holder, run_for, start_cluster_with};
-use crate::cluster::Cluster;
+use super::forced_recovery::{build_post, find_cell};
+use super::requests::{send_request, sign_up};
+use crate::cluster::{Cluster, Condition};
 
 /// The cell's copy moves twice within this many handoffs.
 const HANDOFF_COUNT: usize = 20;
@@ -42,5 +45,48 @@ fn copy_stays_current_through_handoffs_and_moves() {
         }
         run_for(cluster, FIRST_BATCH_TIMEOUT);
         assert_lag_is_within(cluster, FIRST_BATCH_TIMEOUT + POLL_INTERVAL);
+    }
+}
+
+/// Returns the satellite of the newest standby copy, and the index of its last entry.
+fn find_newest_copy(cluster: &Cluster) -> (SatelliteId, u64) {
+    let copies = cluster.list_cores().flat_map(|(address, core)| {
+        let copies = core.list_standby_copies(&ReplicaFilter::All).into_iter();
+        copies.map(move |copy| (address.satellite, copy.position.1))
+    });
+    copies.max_by_key(|copy| copy.1).unwrap()
+}
+
+#[test]
+fn deletions_blocks_and_sign_outs_wait_for_the_standby_unless_it_is_down() {
+    for is_standby_down in [false, true] {
+        let config = ClusterConfig { time_scale: 0.01, ..ClusterConfig::load_dev() };
+        let cluster = &mut start_cluster_with(config);
+        let [user, other] = ["ada", "rafi"].map(|it| sign_up(cluster, it, 6.5, 3.4));
+        let (token, account_id) = (user.token, other.account_id);
+        run_for(cluster, MAX_STANDBY_LAG);
+        let (address, group) = find_cell(cluster);
+        let result = send_request(cluster, address.satellite, Some(token), build_post("text"));
+        let Ok(Response::Post(post, _)) = result else { panic!("expected a post, got {result:?}") };
+        let get_last_index = |cluster: &Cluster| {
+            let status = cluster.find_core(address).unwrap().get_group_status(group).unwrap();
+            status.last_position.unwrap().1
+        };
+        assert!(find_newest_copy(cluster).1 < get_last_index(cluster), "a post waits too");
+        if is_standby_down {
+            let standby = find_newest_copy(cluster).0;
+            cluster.add_condition(standby, Condition::Stopped, Duration::from_secs(60));
+        }
+        let operations: [Operation; 3] = [
+            PostRequest::DeletePost { post_id: post.decode().unwrap().post_id }.into(),
+            PostRequest::SetBlocked { account_id, is_blocked: true }.into(),
+            AccountRequest::RevokeSession { session_id: token.session_id }.into(),
+        ];
+        for operation in operations {
+            let previous_index = get_last_index(cluster);
+            let result = send_request(cluster, address.satellite, Some(token), operation);
+            assert_eq!(result, Ok(Response::Done));
+            assert!(is_standby_down || find_newest_copy(cluster).1 > previous_index);
+        }
     }
 }

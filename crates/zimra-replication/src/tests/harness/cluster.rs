@@ -398,7 +398,9 @@ impl Cluster {
             | Event::ReplicaRemoved { .. } => {
                 self.nodes[node].is_replica_tracked = engine.get_status(GROUP).is_some();
             }
-            Event::LeaseReleased { .. } | Event::CompactionRequired { .. } => {}
+            Event::LeaseReleased { .. }
+            | Event::CompactionRequired { .. }
+            | Event::StandbyAnswered { .. } => {}
         }
     }
 
