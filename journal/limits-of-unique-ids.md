@@ -1,7 +1,7 @@
 # What no design can keep unique
 
-After [the progress entry](cell-progress-in-the-directory.md), four cases can still give out an id, a number or a handle twice. Each has an expected failure that asserts the
-promise. Each argument shows two runs that the deciding satellites cannot tell apart, of which the first must succeed. In all four, no running copy of the directory knows what was lost.
+After [the progress entry](cell-progress-in-the-directory.md), four cases could still give out an id, a number or a handle twice. The first three have an expected failure that asserts the
+promise, and the fourth is [closed](bugs/handle-had-two-owners.md) at a cost. Each argument shows two runs that the deciding satellites cannot tell apart, of which the first must succeed. In all four, no running copy of the directory knows what was lost.
 While a shard continues from a current copy, it assigns each account index to one sign-up, so no account can read another's data. A current copy that is down does not help a shard that
 continues without it, after a forced recovery or from old disks. In no case does a lost account's token open a new one: its secret depends on the random salt of its password.
 
@@ -26,13 +26,13 @@ Random keys of 64 bits or more would make that negligible. They change every sto
 A random skip of indexes after each cold start is cheaper, but 28 bits must last for all of them: skips of up to 4,096 allow about 130,000, and still repeat an id after 1 in 20 restores with 100 sign-ups in each run.
 Neither was built. The restored cluster stores nothing about the lost account, so the new one reads only what somebody later sends to a saved id.
 
-## 2. The lost voters start first (`lost_majority`)
+## 2. The lost voters start first (`all_hosts_but_one_that_were_lost`)
 
 Run 1: the cluster stops, and a set S of satellites starts. Run 2: S is lost, the others recover the cell and acknowledge a write, they stop, and S starts. S has the same disks and messages in both.
 It can serve in run 1 and wait in run 2 only if every set that may serve meets every set that may recover. [The choices](bugs/lost-voters-that-start-first.md#what-stays-open-and-why-no-fix-exists) are to forbid a recovery on
 the only surviving host, or to let one dead host stop a restarted cluster. `zimra retire` changes nothing, because no member of S hears of it.
 
-The progress entry narrows S: it must have half of the arbiters, all voters, and no copy of the directory shard that has recorded the recovered cell. Once its holder reaches a shard that has, it resigns at its next lease or sign-up.
+The progress entry narrows S: it must have the quorum of arbiters, all voters, and no copy of the directory shard that has recorded the recovered cell. Once its holder reaches a shard that has, it resigns at its next lease or sign-up.
 
 ## 3. A recovery reaches nothing of the previous one (`reaches_no_satellite`)
 
@@ -52,6 +52,6 @@ Stop host 3 of three. In run 1, hosts 1 and 2 do nothing; in run 2, they create 
 
 | A sign-up as `ada` | What breaks |
 |---|---|
-| Succeeds (chosen) | Run 2 gives the handle a second owner. That is a new account, with its own id and none of the first one's data. |
-| Waits until the lost satellites return or are retired | Nobody signs up after `zimra recover` has reported success, although that command is the operator's statement that they are lost. Retiring them repeats the statement, and the handle is then given out just the same. |
+| Succeeds (up to 0.6.0) | Run 2 gives the handle a second owner. That is a new account, with its own id and none of the first one's data. |
+| Waits until the lost satellites return or are retired (chosen) | Nobody signs up after `zimra recover` has reported success, although that command is the operator's statement that they are lost. After a retirement the handle is given out, but its first owner can no longer return. |
 | Is confirmed by a third host before the first sign-up is acknowledged | No sign-up succeeds while one of three hosts is down. |

@@ -225,6 +225,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Forced recovery and restores
 
+- [The loss of a plane undid sign-outs, blocks and deletions](lost-plane-revived-tokens.md)
 - [A host that was restored from one backup joined the restore of another](unstarted-restore-joined-another.md)
 - [A recovery left suspensions, admins and positions wrong](announcement-repaired-too-little.md)
 - [After a second recovery, a healthy cluster had one copy of some history](archive-followed-an-abandoned-recovery.md)

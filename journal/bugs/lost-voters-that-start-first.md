@@ -29,9 +29,17 @@ It became one test with a surviving voter and one with half of the arbiters.
 of three hosts and restarts there, which 0.4.0 served: that host cannot tell whether a later recovery on another has replaced it (recovery-from-before-a-recovery.md). So the promise that a group recovers once its own voters have returned holds only with half of the arbiters. It conflicts with keeping the writes after a forced recovery, and waiting loses nothing. A forced recovery that reaches no
 majority takes 0.7 s longer. If its survivor dies before it has made a copy, returning voters need another `zimra recover`.
 
+## A larger quorum on four or more hosts
+
+A model reviewer saw that the table below omits the choices between half and all hosts. The election now waits for three quarters of the arbiters, or for those of all hosts but one, so a recovery on two of four hosts is safe.
+`lost_majority_that_starts_first_elects_no_holder` was an expected failure, and passes. Fewer than four hosts keep half, because any larger quorum that tolerates a dead host adds no safe case of lost hosts.
+
+**Cost.** After all voters have restarted, a cell waits if five arbiters on several hosts are silent, where it took nine. With a random quarter of the slots vacant and not retired, that has a probability of 37% instead of 0.7%.
+It loses nothing, and `zimra retire` ends the wait. `recovery_on_good_disks_needs_three_quarters_of_the_arbiters_or_all_hosts_but_one` replaces the test of half.
+
 ## What stays open, and why no fix exists
 
-`lost_majority_that_starts_first_elects_no_holder` and `all_voters_restart_and_recover_without_the_other_satellites` are expected to fail.
+`all_hosts_but_one_that_were_lost_and_start_first_elect_no_holder` and `all_voters_restart_and_recover_without_the_other_satellites` are expected to fail.
 
 Call a set of satellites *serving* if a cell serves when only that set starts after a stop of the cluster, and *recovering* if `zimra recover` succeeds while only that set runs.
 Suppose that a serving set S and a recovering set R are disjoint. In run 1, all satellites stop, and S starts a day later. In run 2, S stops at the same instant, R recovers the cell,
@@ -43,7 +51,7 @@ It serves in run 1, so it does in run 2, without R's write. So no write is lost 
 | The three voters, as 0.4.0 promised | Must include a voter | A learner or retired replica that is the last copy cannot be recovered. It is also unsafe under one bad disk: roll the recovering voter back to before the recovery, and run 2 equals run 1 again. |
 | Half of the arbiters | Must include most arbiters | The only surviving host of two or three can never be recovered, which loses all of its data instead of some. |
 | All hosts | Any host | One dead host keeps a restarted cluster from serving, although that is a single fault. The way out would be `zimra recover`, which has no such check. |
-| Half of the arbiters (chosen) | Any | Only the two tests above |
+| Half of the arbiters (chosen), or more as above | Any | Only the two tests above |
 
 Either test can be made to pass, but only by failing the other one's whole class or one of those rows. Asking more satellites cannot help, because all that run are already asked.
 A time limit cannot help either, because both runs last equally long.

@@ -13,12 +13,27 @@ acknowledgement, so the loss of the shared host's disk lost it, even through `zi
 
 **Test.** `write_of_a_holder_that_shares_its_host_is_acknowledged_by_the_other_host` fails without the fix.
 
-**Limit.** If that follower is down or 15 ms late, the shared host still commits alone. Waiting for it would stop a cell after the crash of one voter, which it is promised to survive.
-`zimra status` lists such a cell as under-replicated.
+## A late or failed follower
+
+If that follower was down or 15 ms late, the shared host still committed alone. Waiting had been rejected, because a cell must survive the crash of one voter.
+But on three or more hosts, two voters share a host only after another fault, and availability is promised under one at a time.
+
+**Fix.** There, no awaited proposal commits before two hosts have synced it (`replica/shared_hosts.rs`). Two simpler rules stop the group for good:
+
+| Rule | Why not |
+|---|---|
+| A quorum of voters on two hosts | The membership change that replaces the failed voter could not commit. So a learner's copy counts. |
+| The same for every entry, with learners | A group could not move to the only running host, and `zimra recover` ignores a group with a holder. So a proposal stops holding the commit back when it expires. |
+
+**Cost.** With a host down or drained, the failure of the voter on the second host delays writes until its replacement has the log, and a slow one slows them.
+
+**Open.** A cluster of two hosts is unchanged, because one fault would delay its writes. A command whose proposal has expired commits on one host, where a read can see it.
+
+**Tests.** `on_three_hosts_no_command_is_acknowledged_before_a_second_host_has_it` and `group_that_awaits_a_second_host_moves_to_the_only_running_one`.
 
 ## During a partition of two hosts
 
-**Open.** A model tester saw that a holder replaces its voter on the host that it cannot reach by one on its own host, although three hosts run.
+**Open.** A model tester saw that a holder replaces its voter on the host that it cannot reach by one on its own host, although three hosts run. With the rule above, that costs only availability.
 `cell_keeps_its_voters_on_three_hosts_during_a_partition` is expected to fail. These remedies were weighed, and none was built:
 
 | Option | Obstacle |
