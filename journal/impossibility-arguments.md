@@ -1,6 +1,6 @@
 # The journal's arguments that no fix exists, checked once
 
-A model reviewer checked them by reading only; no fix below was built or run. "Refuted" means that a design exists which the argument does not exclude.
+A model reviewer checked them by reading only. "Refuted" means that a design exists which the argument does not exclude. [The last section](#what-building-them-showed) says what became of each design.
 
 | Id | Verdict |
 |---|---|
@@ -86,3 +86,30 @@ The journal rejects a synchronous copy in another plane for the latency of **all
 **Fix:** a sign-out, password change, account recovery, block, deletion, takedown or suspension flushes the standby feed at once, and is acknowledged after its receipt (`outcome_unknown` after 1.8 s). They are rare, and it costs one round trip between planes.
 A lost plane then loses none of them. Also, for a block of a far account, the other cell usually has a surviving copy, which the reconciliation **lifts** (`BlockQuery`). The recovered cell could adopt a copy whose version lies in its skipped range instead.
 **Remains:** the loss of the voters and the standby together.
+
+## What building them showed
+
+| Id | Result |
+|---|---|
+| L1 | [Built](bugs/lost-voters-that-start-first.md#a-larger-quorum-on-four-or-more-hosts) for four or more hosts. Nine arbiters on three hosts would add no safe case of lost hosts. |
+| L2 | Not built, for its cost in every commit. |
+| L3 | Not built; see below. |
+| L4 | Built, and discarded; see below. |
+| L5 | [Built](bugs/write-was-only-on-one-host.md#a-late-or-failed-follower) for three or more hosts. It had no entry above. |
+| L7 | [Built](bugs/lost-plane-revived-tokens.md), but without `outcome_unknown`, which would let one standby's crash fail writes. A recovered cell adopts no block from another cell. |
+| W2 | Not built; see below. |
+| W3 | [Built](bugs/handle-had-two-owners.md#a-handle-in-an-unreachable-cell) for unreachable cells. `recover` retires nothing by itself. The attempt for deleted accounts failed. |
+| W9 | Not built. `pending` is a new field of the API, which released apps ignore, and the senders of a range change the format of every notice. Neither is impossible. |
+
+**L4 loses acknowledged writes as designed.** The prototype took the next range that belongs to an arbiter which had answered. It passed `reaches_no_satellite`, with the ranges 1 and 2.
+With the two sets of satellites exchanged, the first recovery took range 2 and the second range 1. The range is the major part of the lease number, so the first recovery's voters then overwrote the second when they returned.
+Today both have the same range, and the time orders them. `order_of_two_recoveries_does_not_depend_on_their_arbiters` now guards that.
+
+The lease number could keep the count and the time, and the arbiters could store the range beside it. But the range is also the major part of the versions that other cells and the archive compare, so they would ignore the later recovery
+until it had learnt of the earlier one, which by assumption it cannot. Ids need ranges that differ, and versions need ranges that rise. A fix must separate the two in every stored version, and it still gives up the promised 1,000,000,001.
+
+**L3.** The nonce must be wherever an id is rendered or compared: in each record's sender, member, follow, block, notice and archived record, which all store only the cell and the index.
+A direct conversation's id has room for 12 bits of it. The random skip needs no format, but repeats an id after 1 in 20 restores, so it closes nothing. Neither was tried.
+
+**W2.** A reply that waits for the outbox would take up to 1.1 s: a tick of the sender, one of the receiver, and a round trip. It must give up for a follower's cell that is down, or that single fault would fail deletions,
+and a holder that is cut off from the other cells looks the same. So it would close only the case in which two voters fail within 400 ms of the acknowledgement. The relay in another plane closes more, but needs a copy of the follower cells. Neither was tried.

@@ -23,3 +23,4 @@ The directory now [records the count](../cell-progress-in-the-directory.md) too,
 **Open.** A recovery from another data directory that reaches no satellite of the previous one cannot know of it, and skips the same numbers. No fix exists. Every input of that recovery is the same as if the previous one had never run,
 so it must act as a first recovery, after which a conversation continues at 1,000,000,001 as promised. Giving up that promise does not suffice: the ids have room for 250 ranges, so among any 251 times or random values two select the same.
 `recovery_that_reaches_no_satellite_of_the_previous_recovery_counts_both` is expected to fail. The terms of 0.4.0's recoveries hold no count.
+Ranges that belong to the arbiters were [tried, and lost writes](../impossibility-arguments.md#what-building-them-showed).

@@ -137,15 +137,26 @@ fn recover_group(cluster: &mut Cluster, node: usize, voters: [usize; 3], command
 /// recovery. The second recovery has one write. The first has 50, and `handoff_count` more terms.
 /// `spare_nodes` run throughout.
 fn start_recovered_twice(spare_nodes: &[usize], handoff_count: usize) -> Cluster {
+    start_recovered_on(RECOVERED_VOTERS, spare_nodes, handoff_count)
+}
+
+const RECOVERED_VOTERS: [[usize; 3]; 2] = [[0, 3, 4], [1, 5, 6]];
+
+/// Like [`start_recovered_twice`], with the voters of the `first` and `second` recovery.
+fn start_recovered_on(
+    [first, second]: [[usize; 3]; 2],
+    spare_nodes: &[usize],
+    handoff_count: usize,
+) -> Cluster {
     let mut cluster = Cluster::start_with(8, Config::default(), 1);
     (0..8).for_each(|node| cluster.crash(node));
     spare_nodes.iter().for_each(|&node| cluster.restart(node));
-    for (voters, command_count) in [([0, 3, 4], 50), ([1, 5, 6], 1)] {
+    for (voters, command_count) in [(first, 50), (second, 1)] {
         voters.into_iter().for_each(|node| cluster.restart(node));
         recover_group(&mut cluster, voters[0], voters, command_count);
         cluster.run_for(from_ms(10_000));
         if command_count > 1 {
-            for leader in [3, 4, 0].into_iter().cycle().take(handoff_count) {
+            for leader in first.into_iter().cycle().skip(1).take(handoff_count) {
                 cluster.set_placement(build_placement(leader, voters, &[]));
                 cluster.run_for(from_ms(1000));
             }
@@ -167,6 +178,17 @@ fn later_of_two_recoveries_overwrites_the_earlier_one() {
         let state = cluster.get_engine(0).get_state(GROUP).unwrap();
         assert!(state.commands.starts_with(&commands), "{spare_nodes:?}, {handoff_count} handoffs");
     }
+}
+
+#[test]
+fn order_of_two_recoveries_does_not_depend_on_their_arbiters() {
+    let [second, first] = RECOVERED_VOTERS;
+    let mut cluster = start_recovered_on([first, second], &[], 0);
+    let commands = cluster.get_engine(0).get_state(GROUP).unwrap().commands.clone();
+    cluster.restart_all();
+    cluster.run_for(from_ms(15_000));
+    cluster.wait_for_convergence();
+    assert!(cluster.get_engine(0).get_state(GROUP).unwrap().commands.starts_with(&commands));
 }
 
 /// Their disks equal those of a group that was recovered once, on a minority, and merely restarts.
