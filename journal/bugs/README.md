@@ -220,6 +220,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A message or post with a deleted file got 201](deleted-file-was-attached.md)
 - [Files were deleted before their record](files-were-deleted-before-their-record.md)
 - [A file's hold did not follow its report](hold-did-not-follow-its-report.md)
+- [A deleted file could be attached while the archive was slow or down](outage-attached-a-deleted-file.md)
 - [A refused upload or part was stored](refused-upload-was-stored.md)
 - [A repeated upload got 404, and its key took another purpose](repeated-upload-had-another-result.md)
 

@@ -8,7 +8,7 @@
 | With two archive holders down, a send of an older file got 503, which 0.6.0 accepts. | The test for a deleted file, and the lookup of its first reference, read the archive. | Each gives up after 500 ms. The file is then attached unchecked, with a reference that can only keep it longer. |
 | For 20 s after `upgrade finalize`, a deletion still destroyed a shared file. | A cell raised its rules at its next lease or tick. | A worker raises them when it learns of the release. |
 
-**Cost.** One more local commit in the first send of a file. While no archive holder answers, a deleted file can be attached: the cell cannot know, and a write with a fresh key must not need the archive.
+**Cost.** One more local commit in the first send of a file. While no archive holder answered, a deleted file could be attached, until the check [stopped giving up](outage-attached-a-deleted-file.md).
 
 **Not run.** A forced recovery of the sender's cell can lose a reference whose message another cell keeps.
 

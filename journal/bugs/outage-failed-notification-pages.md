@@ -20,4 +20,4 @@ The second search for archived counts, 500 ms after the first, takes the first r
 A holder that has silently lost an index entry can give lower counts, but only while the other two are down or 500 ms late. Two concurrent pages around a reinstatement can leave an outdated entry, which omits its item during an outage until the next check.
 
 **Tests.** `removed_reply_leaves_the_notifications_without_its_cell_or_two_archive_holders` and `outage_omits_only_the_items_that_the_last_page_has_omitted` are new.
-`omitted_items_do_not_return_while_their_cell_is_unreachable` and `failed_search_never_hides_counts_whose_entry_was_evicted` had asserted the 503, and now assert the answer.
+`omitted_items_do_not_return_while_their_cell_is_unreachable` and `failed_search_never_hides_counts_whose_entry_was_evicted` had asserted the 503, and now assert the answer. The script of daily-14 passes.

@@ -120,7 +120,7 @@ fn no_message_is_stored_before_the_reference_of_its_file() {
 }
 
 #[test]
-fn archived_file_is_attached_while_its_archive_is_unreachable() {
+fn archived_file_is_attached_with_one_archive_holder_and_a_deleted_one_never() {
     for down_count in [2, 3] {
         let cluster = TestCluster::new();
         let [sender, admin] = sign_up_pair(&cluster);
@@ -128,9 +128,21 @@ fn archived_file_is_attached_while_its_archive_is_unreachable() {
         let (direct_id, media_id) = (sender.open_conversation(&admin), sender.upload_photo());
         let (_, post_media_id) = sender.post_photo();
         sender.send_files(group_id, &[media_id]).unwrap();
+        let (deleted_id, (_, deleted_post_media_id)) = (sender.upload_photo(), sender.post_photo());
+        for media_id in [deleted_id, deleted_post_media_id] {
+            sender.execute(MediaRequest::DeleteMedia { media_id }).unwrap();
+        }
         cluster.advance_time(ARCHIVING_TIME);
         let holders = list_file_holders(&cluster);
         holders[..down_count].iter().for_each(|&it| cluster.set_reachable(it, false));
+        for operation in [build_send(direct_id, deleted_id), build_post(deleted_post_media_id)] {
+            let expected =
+                if down_count == 2 { ErrorCode::NotFound } else { ErrorCode::Unavailable };
+            assert_eq!(sender.execute(operation).err(), Some(expected));
+        }
+        cluster.set_reachable(holders[2], true);
+        // The holders that have timed out are asked last for 10 s.
+        cluster.advance_time(Duration::from_secs(11));
         for operation in [build_send(direct_id, media_id), build_post(post_media_id)] {
             let start = cluster.get_time().monotonic;
             sender.execute(operation).unwrap();

@@ -17,7 +17,7 @@ use super::files::is_deleted;
 use super::has_file_effects;
 use crate::Service;
 
-/// Two such waits leave a write the time for its commits.
+/// This wait and the read of a file's record leave a write the time for its commits.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Asks the cell of a stream to refuse a record that has a deleted file. It succeeds for a repeat.
@@ -41,10 +41,9 @@ pub(crate) async fn append_with_files(
     }
     let reference = compute_reference(stream, &record);
     let require_repeat = || service.call_cell(stream.get_home_cell(), RefuseRecord(stream, record));
-    let checks = attachments
-        .iter()
-        .map(|it| skip_if_archive_is_silent(service, is_deleted(service, it.file)));
-    if try_join_all(checks).await?.contains(&Some(true)) {
+    // An archived file's record needs one archive holder, as its bytes do.
+    let checks = attachments.iter().map(|it| is_deleted(service, it.file));
+    if try_join_all(checks).await?.contains(&true) {
         require_repeat().await?;
         return append.await;
     }
@@ -65,7 +64,7 @@ pub(crate) async fn append_with_files(
     result
 }
 
-/// Returns `None` if `step` gets no answer from the archive, which a write with a fresh key must not need.
+/// Returns `None` if `step` gets no answer from the archive's key index, which a write with a fresh key must not need.
 async fn skip_if_archive_is_silent<T>(
     service: &Service,
     step: impl Future<Output = Result<T, Error>>,
