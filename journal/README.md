@@ -110,6 +110,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [One design for calls, deadlines and overload](calls-and-overload.md)
 - [Overload control](overload-control.md)
 - [Tuning admission in the load simulator](admission.md)
+- [Short turns](short-turns.md)
 - [Isolating accounts on a shared connection](account-isolation.md)
 - [The excess of an overload stays in the client](client-credit.md)
 - [A starved owner kept its leases](starved-owner.md)

@@ -342,6 +342,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 - [An answer left too late for queues that had grown](answer-queued-past-its-limit.md)
 - [A write's deadline did not allow for long turns](answer-waited-for-long-turns.md)
+- [Further passes of a turn lowered its measured lag](passes-lowered-the-lag.md)
 - [A stopped clock served stale reads (K13)](backward-reads.md)
 - [A deletion was acknowledged before its peers' cells knew of it](deletion-preceded-its-peers-cells.md)
 - [Late and lost deliveries](late-and-lost.md)

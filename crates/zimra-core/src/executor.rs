@@ -65,8 +65,10 @@ struct Shared {
 #[derive(Default)]
 pub(crate) struct Executor {
     shared: Rc<Shared>,
-    /// Empty between runs.
+    /// The tasks that precede those of `Shared::ready`. It is empty once all have run.
     keys: Vec<usize>,
+    /// The index in `keys` of the next task to poll.
+    next_index: usize,
 }
 
 impl Executor {
@@ -74,19 +76,32 @@ impl Executor {
         Spawner(Rc::downgrade(&self.shared))
     }
 
-    /// Polls tasks until none is woken.
-    pub(crate) fn run_until_stalled(&mut self) {
-        let Self { shared, keys } = self;
+    /// Puts the tasks that `wake_tasks` wakes ahead of all that are waiting to be polled.
+    pub(crate) fn wake_first(&mut self, wake_tasks: impl FnOnce()) {
+        let waiting_count = self.shared.ready.lock_keys().len();
+        wake_tasks();
+        let mut ready = self.shared.ready.lock_keys();
+        self.keys.splice(..mem::take(&mut self.next_index), ready.drain(waiting_count..));
+    }
+
+    /// Polls tasks until none is woken. Returns false if `should_yield` holds before that.
+    pub(crate) fn run_until_stalled(&mut self, mut should_yield: impl FnMut() -> bool) -> bool {
+        let Self { shared, keys, next_index } = self;
         loop {
-            mem::swap(keys, &mut shared.ready.lock_keys());
-            if keys.is_empty() {
-                return;
-            }
-            for (index, &key) in keys.iter().enumerate() {
-                shared.prefetch_tasks(&keys[index..]);
+            while let next_keys @ &[key, ..] = &keys[*next_index..] {
+                if should_yield() {
+                    return false;
+                }
+                shared.prefetch_tasks(next_keys);
                 shared.poll_task(key);
+                *next_index += 1;
             }
             keys.clear();
+            *next_index = 0;
+            mem::swap(keys, &mut shared.ready.lock_keys());
+            if keys.is_empty() {
+                return true;
+            }
         }
     }
 }
@@ -181,12 +196,32 @@ mod tests {
         executor.create_spawner().spawn_task(Box::pin(async move {
             [first_task, second_task].into_iter().for_each(|task| spawner.spawn_task(task));
         }));
-        executor.run_until_stalled();
+        executor.run_until_stalled(|| false);
         second.send(2).unwrap();
         first.send(1).unwrap();
-        executor.run_until_stalled();
+        executor.run_until_stalled(|| false);
         assert_eq!(*log.borrow(), [2, 1]);
         assert!(executor.shared.tasks.borrow().is_empty());
+    }
+
+    #[test]
+    fn interrupted_run_continues_in_order_after_the_tasks_that_are_woken_first() {
+        let (mut executor, log) = (Executor::default(), Log::default());
+        let start_task = |executor: &Executor, value| {
+            let (sender, task) = create_task(&log);
+            sender.send(value).unwrap();
+            executor.create_spawner().spawn_task(task);
+        };
+        (1..=3).for_each(|value| start_task(&executor, value));
+        assert!(!executor.run_until_stalled(|| !log.borrow().is_empty()));
+        assert_eq!(*log.borrow(), [1]);
+        start_task(&executor, 4);
+        let (sender, task) = create_task(&log);
+        sender.send(5).unwrap();
+        let spawner = executor.create_spawner();
+        executor.wake_first(|| spawner.spawn_task(task));
+        assert!(executor.run_until_stalled(|| false));
+        assert_eq!(*log.borrow(), [1, 5, 2, 3, 4]);
     }
 
     #[test]
@@ -194,15 +229,15 @@ mod tests {
         let (mut executor, log) = (Executor::default(), Log::default());
         let spawner = executor.create_spawner();
         let ended_handle = spawner.spawn_cancellable_task(Box::pin(async {}));
-        executor.run_until_stalled();
+        executor.run_until_stalled(|| false);
         let [(kept, kept_task), (cancelled, cancelled_task)] = [(); 2].map(|()| create_task(&log));
         spawner.spawn_task(kept_task);
         let handle = spawner.spawn_cancellable_task(cancelled_task);
-        executor.run_until_stalled();
+        executor.run_until_stalled(|| false);
         kept.send(1).unwrap();
         cancelled.send(2).unwrap();
         drop((ended_handle, handle));
-        executor.run_until_stalled();
+        executor.run_until_stalled(|| false);
         assert_eq!(*log.borrow(), [1]);
         assert_eq!(Rc::strong_count(&log), 1);
     }

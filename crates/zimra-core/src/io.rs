@@ -87,6 +87,11 @@ pub trait Outputs {
     fn probe_satellite(&mut self, _to: SatelliteId) {}
     /// Records an event for operators.
     fn record_lease_event(&mut self, event: LeaseEvent);
+    /// Returns whether `work_duration` has passed since the first call in this turn. The core asks
+    /// before each task and each batch of reads, and leaves the remaining ones to the next turn.
+    fn should_yield(&mut self, _work_duration: Duration) -> bool {
+        false
+    }
 }
 
 pub(crate) type JobResult = Box<dyn Any + Send>;

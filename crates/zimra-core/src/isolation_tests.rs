@@ -30,6 +30,9 @@ const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
 struct RecordedOutputs {
     targets: Vec<Target>,
     errors: Vec<ErrorCode>,
+    pong_count: usize,
+    /// The tasks after which the turn must yield, if it is bounded.
+    remaining_step_count: Option<usize>,
 }
 
 impl Outputs for RecordedOutputs {
@@ -43,8 +46,10 @@ impl Outputs for RecordedOutputs {
     }
 
     fn send_to_client(&mut self, _: ConnectionId, frame: ServerFrame) {
-        if let ServerFrame::Response { result, .. } = frame {
-            self.errors.push(result.unwrap_err().code);
+        match frame {
+            ServerFrame::Response { result, .. } => self.errors.push(result.unwrap_err().code),
+            ServerFrame::Pong => self.pong_count += 1,
+            _ => {}
         }
     }
 
@@ -53,6 +58,12 @@ impl Outputs for RecordedOutputs {
     fn run_job(&mut self, _: Job) {}
     fn prepare_connection(&mut self, _: SatelliteId) {}
     fn record_lease_event(&mut self, _: LeaseEvent) {}
+
+    fn should_yield(&mut self, _: Duration) -> bool {
+        let count = self.remaining_step_count;
+        self.remaining_step_count = count.map(|it| it.saturating_sub(1));
+        count == Some(0)
+    }
 }
 
 struct Harness {
@@ -113,6 +124,26 @@ fn create_requests(cell: CellId, operation: PostRequest) -> impl Fn(u32) -> Requ
         let session_id = IdCipher::new(ID_KEY).encrypt_session(SessionKey { account, number: 0 });
         let token = Some(Token { session_id, secret: [0; 16] });
         Request { token, idempotency_key: None, operation: operation.clone().into() }
+    }
+}
+
+#[test]
+fn turn_yields_within_a_backlog_and_the_next_handles_its_input_first() {
+    let mut harness = Harness::new();
+    harness.send_requests(create_requests(Location::LAGOS.to_cell(), WRITE), 0, 1);
+    harness.send_requests(create_requests(Location::LAGOS.to_cell(), WRITE), 200, 0);
+    let mut sent_count = 0;
+    while sent_count < 200 {
+        let frame = ClientFrame::Ping;
+        let ping = Input::ClientFrame { connection: CONNECTION, frame, age: Duration::ZERO };
+        harness.core.handle_input(ping);
+        let mut outputs = RecordedOutputs { remaining_step_count: Some(10), ..Default::default() };
+        harness.core.advance(harness.now, &mut outputs);
+        assert_eq!(outputs.pong_count, 1);
+        assert!((1..=10).contains(&outputs.targets.len()), "{}", outputs.targets.len());
+        sent_count += outputs.targets.len();
+        assert!(sent_count == 200 || harness.core.poll_timeout() == Some(harness.now.monotonic));
+        assert!(harness.core.list_metrics().contains(&("overload_refusals_total", 0)));
     }
 }
 

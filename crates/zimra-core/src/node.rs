@@ -1,4 +1,8 @@
 //! [`NodeCore`]: one turn of a worker, from inputs to outputs.
+//!
+//! A turn handles all input, so replication waits for no backlog. Tasks and reads then run for a
+//! bounded time, which the driver measures. The rest is a *backlog*, with which the next turn continues.
+//! Admission grants no new batch until that has ended.
 
 use std::cell::Ref;
 use std::rc::Rc;
@@ -51,6 +55,12 @@ use crate::worker::Worker;
 /// A wall clock that moves this much against the monotonic clock in one turn has been stepped.
 const CLOCK_STEP_THRESHOLD: Duration = Duration::from_millis(20);
 
+/// The time for tasks and reads in a turn. A commit waits for about four turns, and each costs a
+/// wake-up of other threads. See journal/short-turns.md.
+const MIN_WORK_DURATION: Duration = Duration::from_millis(2);
+/// That time grows to the age of the backlog divided by this.
+const BACKLOG_AGE_DIVISOR: u32 = 4;
+
 /// What a core needs to start.
 pub struct CoreConfig {
     /// The worker that the core is.
@@ -89,6 +99,10 @@ pub struct NodeCore {
     send_rate: SendRate,
     /// When the next turn is due without input.
     timeout: Option<MonotonicTime>,
+    /// The time of the first of the latest turns that have all left tasks or reads to the next.
+    backlog_since: Option<MonotonicTime>,
+    /// The age of the backlog in the last turn. It has delayed the next batch, so it counts as lag.
+    backlog_duration: Duration,
 }
 
 impl NodeCore {
@@ -198,6 +212,8 @@ impl NodeCore {
             impairment,
             send_rate,
             timeout: Some(now.monotonic),
+            backlog_since: None,
+            backlog_duration: Duration::ZERO,
         })
     }
 
@@ -243,9 +259,14 @@ impl NodeCore {
     pub fn advance(&mut self, now: Now, outputs: &mut impl Outputs) {
         self.prefetch_components();
         self.set_time(now);
-        let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout);
         let network_delay = self.groups.measure_network_delay();
-        self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
+        if self.backlog_since.is_some() {
+            self.scheduler.admission.borrow_mut().continue_turn(now.monotonic);
+        } else {
+            let lag = self.timeout.map_or(Duration::ZERO, |timeout| now.monotonic - timeout)
+                + self.backlog_duration;
+            self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
+        }
         if network_delay > MAX_STANDING_DELAY {
             self.leases.link_probes.report_congestion();
         }
@@ -256,14 +277,21 @@ impl NodeCore {
         // The service learns of every applied command before a request reads the state.
         self.handle_engine_results(outputs);
         self.clients.dispatch_work();
+        let backlog_since = self.backlog_since.unwrap_or(now.monotonic);
+        let backlog_age = now.monotonic - backlog_since;
+        // Input starts tasks too, so a fixed time would let a flood of it starve them.
+        let work_duration = MIN_WORK_DURATION.max(backlog_age / BACKLOG_AGE_DIVISOR);
         loop {
             self.sender.advance_calls();
-            self.tasks.run_until_stalled();
+            let is_finished = self.clients.answer_confirmed_reads(outputs, work_duration)
+                && self.tasks.run_until_stalled(|| outputs.should_yield(work_duration));
+            self.backlog_since = (!is_finished).then_some(backlog_since);
             let is_any_refused = self.advance_engine(now.monotonic);
             if !self.handle_engine_results(outputs) && !is_any_refused {
                 break;
             }
         }
+        self.backlog_duration = backlog_age;
         self.flush_outputs(outputs);
         self.timeout = self.compute_timeout(now.monotonic);
     }
@@ -271,6 +299,7 @@ impl NodeCore {
     /// Frees what earlier turns needed. It changes the result of no later one.
     pub fn release_memory(&mut self) {
         self.inputs.shrink_to_fit();
+        self.clients.release_memory();
         self.groups.engine.borrow_mut().release_memory();
         self.sender.calls.borrow_mut().release_memory(self.worker.get_time());
         self.worker.outgoing.borrow_mut().client_frames.shrink_to_fit();
@@ -295,7 +324,7 @@ impl NodeCore {
     /// Returns the commit round that this core starts at `now`, or would start to share the sync or
     /// the frames of any core's output. The least [`Round`] of a thread's cores is the one to join.
     pub fn find_round(&self, now: MonotonicTime, has_output: bool) -> Option<Round> {
-        self.groups.proposals.borrow().find_round(now, has_output)
+        self.groups.proposals.borrow().find_round(now, has_output && self.backlog_since.is_none())
     }
 
     /// Joins the `round` of any core. Returns whether the driver must advance this one at `now`.
@@ -364,13 +393,14 @@ impl NodeCore {
         prefetch_shared_value(Rc::as_ptr(&self.leases));
     }
 
-    fn set_time(&self, now: Now) {
+    fn set_time(&mut self, now: Now) {
         let previous = self.worker.get_time();
         let expected_wall = previous.wall + (now.monotonic - previous.monotonic);
         if (now.wall - expected_wall).max(expected_wall - now.wall) > CLOCK_STEP_THRESHOLD {
             self.leases.placer.invalidate_plans();
         }
-        self.worker.timers.set_time(now);
+        // The answer at a write's deadline and the start of a handoff must not wait for a backlog.
+        self.tasks.wake_first(|| self.worker.timers.set_time(now));
     }
 
     fn get_status(&self) -> Status<'_> {
@@ -382,7 +412,7 @@ impl NodeCore {
     fn handle_engine_results(&mut self, outputs: &mut impl Outputs) -> bool {
         self.leases.handle_engine_events(outputs)
             | self.groups.wake_decided_reads()
-            | self.clients.start_decided_reads(outputs)
+            | self.clients.start_decided_reads()
     }
 
     /// Returns whether the engine refused a command, which wakes a task.
@@ -390,7 +420,10 @@ impl NodeCore {
         let _scope = MemoryPart::Logs.enter_scope();
         let (mut engine, mut proposals) =
             (self.groups.engine.borrow_mut(), self.groups.proposals.borrow_mut());
-        let is_any_refused = proposals.submit_proposals(now, &mut engine, &self.worker.counters);
+        let is_postponed = self.backlog_since.is_some() && proposals.is_round_recent(now);
+        let is_any_refused =
+            !is_postponed && proposals.submit_proposals(now, &mut engine, &self.worker.counters);
+        engine.postpone_confirmations(is_postponed);
         engine.advance(now);
         is_any_refused
     }
@@ -398,6 +431,7 @@ impl NodeCore {
     fn compute_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         let engine = self.groups.engine.borrow();
         let timeouts = [
+            self.backlog_since,
             engine.poll_timeout(),
             self.groups.impairment_expiry.get(),
             self.impairment.get_wake_time(now),

@@ -8,6 +8,9 @@
 //! A request has one such batching delay. Its later commands start a round at once, unless rounds have
 //! lately been so frequent that one is always in flight.
 //!
+//! A round also costs something for each of its cells. So a worker that has a backlog starts the next
+//! when that has ended, or after `BACKLOG_ROUND_INTERVAL`.
+//!
 //! A holder is also a follower of the satellite ahead. A round that is nearly due starts when that
 //! one's entries arrive, so that both share a sync. Cores that share a thread start their rounds
 //! together, with [`Proposals::join_round`].
@@ -32,6 +35,8 @@ use crate::metrics::Counters;
 const FULL_ROUND_BYTES: usize = 2 * 1024;
 /// The time without a round after which a background command starts one.
 const BACKGROUND_IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// The time between the rounds of a saturated worker. See journal/short-turns.md.
+const BACKLOG_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 /// The part of its interval from which a round shares a log sync or heartbeat that happens anyway.
 const EARLIEST_ROUND_PERCENT: u32 = 60;
 /// The part of its interval for which a round waits for such a sync, if the last round shared one.
@@ -167,6 +172,11 @@ impl Proposals {
         Some(self.last_round_at + self.round_interval * percent / 100)
     }
 
+    /// Returns whether a turn at `now` that leaves a backlog is too early for a round.
+    pub(crate) fn is_round_recent(&self, now: MonotonicTime) -> bool {
+        self.last_round_at < now && now < self.last_round_at + BACKLOG_ROUND_INTERVAL
+    }
+
     /// Returns the round that starts at `now`. `has_output` tells whether any core syncs or sends.
     pub(crate) fn find_round(&self, now: MonotonicTime, has_output: bool) -> Option<Round> {
         if self.last_round_at == now {
@@ -291,6 +301,15 @@ mod tests {
             (now - queued_at).as_millis()
         });
         assert_eq!(waits_ms, [0, 0, 0, 0, 0, 2, 3, 3]);
+    }
+
+    #[test]
+    fn backlog_postpones_a_round_for_a_bounded_time_and_never_past_a_transfer() {
+        let (mut proposals, _) = create_proposals();
+        let is_recent = [100, 101, 124, 125].map(|it| proposals.is_round_recent(to_time(it)));
+        assert_eq!(is_recent, [false, true, true, false]);
+        proposals.expedite_round();
+        assert!(!proposals.is_round_recent(to_time(101)));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use zimra_core::{CachedPage, ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, Round};
@@ -157,10 +157,16 @@ impl Worker {
         for answer in probes.take_answers(satellite) {
             self.core.handle_input(Input::ProbeAnswered(answer));
         }
-        self.core.advance(
-            now,
-            &mut WorkerIo { satellite, index: *index, mailbox, terminals, probes, output },
-        );
+        let mut io = WorkerIo {
+            satellite,
+            index: *index,
+            mailbox,
+            terminals,
+            probes,
+            output,
+            yield_at: None,
+        };
+        self.core.advance(now, &mut io);
         self.has_input = false;
         let progress = &satellite.sync_progress[usize::from(*index)];
         if progress.set_awaited(self.core.is_sync_awaited(), self.synced_number) {
@@ -238,6 +244,8 @@ struct WorkerIo<'a> {
     terminals: &'a mut TerminalShards,
     probes: &'a mut PendingProbes,
     output: &'a mut TurnOutput,
+    /// When the core must yield, once it has begun to run tasks.
+    yield_at: Option<Instant>,
 }
 
 impl Outputs for WorkerIo<'_> {
@@ -300,5 +308,10 @@ impl Outputs for WorkerIo<'_> {
     fn record_lease_event(&mut self, event: LeaseEvent) {
         tracing::debug!(?event, "lease event");
         self.satellite.lease_events.record_event(event);
+    }
+
+    fn should_yield(&mut self, work_duration: Duration) -> bool {
+        let now = Instant::now();
+        now >= *self.yield_at.get_or_insert(now + work_duration)
     }
 }

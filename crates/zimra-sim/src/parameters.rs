@@ -107,6 +107,7 @@ impl Parameters {
             config: draw_config(random).into(),
             hardware: Hardware {
                 max_turn_delay_us: random.choose_item(&[50, 300, 3000]),
+                turn_step_duration: Duration::ZERO,
                 max_sync_delay_us: random.choose_item(&[200, 2000, 20_000]),
                 max_clock_drift_ppm: random.choose_item(&[0, 100, 20_000]),
                 pause_stops_clock: false,

@@ -1,7 +1,7 @@
 //! [`Clients`]: admits each request of the client connections, and answers it in time.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -57,15 +57,18 @@ pub(crate) struct Clients {
     leases: Rc<Leases>,
     connections: FxHashMap<ConnectionId, Connection>,
     /// The requests that start in this turn.
-    admitted: Vec<(ClientRequest, Permit)>,
+    admitted: VecDeque<(ClientRequest, Permit)>,
     /// The admitted feed loads, which need no task if they wait for their confirmation here.
     unconfirmed_reads: UnconfirmedReads<(ClientRequest, Permit)>,
+    /// Those that have been confirmed, until a turn has time to answer them.
+    confirmed_reads: VecDeque<(ClientRequest, Permit)>,
 }
 
 impl Clients {
     pub(crate) fn new(context: RequestContext, leases: Rc<Leases>) -> Self {
-        let (connections, admitted, unconfirmed_reads) = Default::default();
-        Self { context: context.into(), leases, connections, admitted, unconfirmed_reads }
+        let (connections, admitted, unconfirmed_reads, confirmed_reads) = Default::default();
+        let context = context.into();
+        Self { context, leases, connections, admitted, unconfirmed_reads, confirmed_reads }
     }
 
     pub(crate) fn open_connection(
@@ -185,44 +188,64 @@ impl Clients {
         let context = &self.context;
         context.scheduler.refuse_overdue(|request, delay| context.refuse_request(request, delay));
         context.scheduler.start_queued(&mut self.admitted);
-        context.drain_prefetched(&mut self.admitted, false, |request, permit| {
-            match context.create_feed_ticket(&request.request) {
-                Some(ticket) => {
-                    let mut engine = context.groups.engine.borrow_mut();
-                    self.unconfirmed_reads.insert(&mut engine, ticket, (request, permit));
+        while !self.admitted.is_empty() {
+            for (request, permit) in context.take_prefetched(&mut self.admitted, false) {
+                match context.create_feed_ticket(&request.request) {
+                    Some(ticket) => {
+                        let mut engine = context.groups.engine.borrow_mut();
+                        self.unconfirmed_reads.insert(&mut engine, ticket, (request, permit));
+                    }
+                    None => context.start_request(request, permit),
                 }
-                None => context.start_request(request, permit),
             }
-        });
+        }
     }
 
-    /// Answers or starts the feed loads whose tickets have a result. Returns whether there was any.
-    pub(crate) fn start_decided_reads(&mut self, outputs: &mut impl Outputs) -> bool {
-        let (context, mut confirmed, mut unconfirmed) = (&self.context, Vec::new(), Vec::new());
+    /// Queues or starts the feed loads whose tickets have a result. Returns whether there was any.
+    pub(crate) fn start_decided_reads(&mut self) -> bool {
+        let (context, mut unconfirmed) = (&self.context, Vec::new());
         let is_any_decided = self.unconfirmed_reads.remove_decided(
             &context.groups.engine.borrow(),
             |(request, _)| request.deadline <= context.worker.get_time().monotonic,
-            |read, is_confirmed| {
-                if is_confirmed { &mut confirmed } else { &mut unconfirmed }.push(read)
+            |(request, permit), is_confirmed| match is_confirmed {
+                true => self.confirmed_reads.push_back((request, permit)),
+                false => unconfirmed.push((request, permit)),
             },
         );
         unconfirmed
             .into_iter()
             .for_each(|(request, permit)| context.start_request(request, permit));
-        context.drain_prefetched(&mut confirmed, true, |request, permit| {
-            let ClientRequest { connection, id, ref window, arrived_at, .. } = request;
-            if let Some(frame) =
-                context.build_timing(id, arrived_at, context.worker.get_time().monotonic)
-            {
-                outputs.send_to_client(connection, frame);
-            }
-            match window.try_answer_request(&context.service, id, &request.request) {
-                Some(Some(page)) => outputs.send_page(connection, id, page),
-                Some(None) => {}
-                None => context.start_request(request, permit),
-            }
-        });
         is_any_decided
+    }
+
+    /// Returns whether it has answered all confirmed feed loads before the turn had to yield.
+    pub(crate) fn answer_confirmed_reads(
+        &mut self,
+        outputs: &mut impl Outputs,
+        work_duration: Duration,
+    ) -> bool {
+        let context = &self.context;
+        while !self.confirmed_reads.is_empty() && !outputs.should_yield(work_duration) {
+            for (request, permit) in context.take_prefetched(&mut self.confirmed_reads, true) {
+                let ClientRequest { connection, id, ref window, arrived_at, .. } = request;
+                if let Some(frame) =
+                    context.build_timing(id, arrived_at, context.worker.get_time().monotonic)
+                {
+                    outputs.send_to_client(connection, frame);
+                }
+                match window.try_answer_request(&context.service, id, &request.request) {
+                    Some(Some(page)) => outputs.send_page(connection, id, page),
+                    Some(None) => {}
+                    None => context.start_request(request, permit),
+                }
+            }
+        }
+        self.confirmed_reads.is_empty()
+    }
+
+    pub(crate) fn release_memory(&mut self) {
+        self.admitted.shrink_to_fit();
+        self.confirmed_reads.shrink_to_fit();
     }
 
     fn admit_request(&mut self, ticket: Ticket, request: ClientRequest) {
@@ -239,7 +262,7 @@ impl Clients {
         });
         let mut admission = context.scheduler.admission.borrow_mut();
         if let Some(permit) = admission.try_start(ticket) {
-            return self.admitted.push((request, permit));
+            return self.admitted.push_back((request, permit));
         }
         let flow =
             context.find_cell(&request.request).map_or(request.terminal, |cell| cell.0.into());
@@ -286,20 +309,16 @@ impl Clients {
 }
 
 impl RequestContext {
-    fn drain_prefetched(
+    /// Removes the next batch of `requests`, and prefetches their state.
+    fn take_prefetched<'a>(
         &self,
-        requests: &mut Vec<(ClientRequest, Permit)>,
+        requests: &'a mut VecDeque<(ClientRequest, Permit)>,
         is_confirmed: bool,
-        mut handle_request: impl FnMut(ClientRequest, Permit),
-    ) {
-        let mut requests = requests.drain(..);
-        while let length @ 1.. = requests.len().min(PREFETCH_BATCH_LENGTH) {
-            let batch = &requests.as_slice()[..length];
-            self.service.prefetch_requests(batch.iter().map(|(it, _)| &it.request), is_confirmed);
-            for (request, permit) in requests.by_ref().take(length) {
-                handle_request(request, permit);
-            }
-        }
+    ) -> impl Iterator<Item = (ClientRequest, Permit)> + use<'a> {
+        let batch = ..requests.len().min(PREFETCH_BATCH_LENGTH);
+        self.service
+            .prefetch_requests(requests.range(batch).map(|(it, _)| &it.request), is_confirmed);
+        requests.drain(batch)
     }
 
     /// Returns a ticket if `request` is a feed load whose cell this worker serves.

@@ -1,6 +1,7 @@
 //! [`Scheduler`]: puts clients' requests and running tasks through the one [`Admission`].
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -76,9 +77,9 @@ impl Scheduler {
     }
 
     /// Wakes the tasks whose turn has come, and appends such requests to `admitted`.
-    pub(crate) fn start_queued(&self, admitted: &mut Vec<(ClientRequest, Permit)>) {
+    pub(crate) fn start_queued(&self, admitted: &mut VecDeque<(ClientRequest, Permit)>) {
         self.admission.borrow_mut().start_queued(|waiter, permit| match waiter {
-            Waiter::Request(request) => admitted.push((request, permit)),
+            Waiter::Request(request) => admitted.push_back((request, permit)),
             Waiter::Task(sender) => _ = sender.send(permit),
         });
     }
@@ -111,7 +112,7 @@ mod tests {
         worker.timers.set_time(Now { monotonic, ..Now::default() });
         scheduler.admission.borrow_mut().begin_turn(monotonic, Duration::ZERO, Duration::ZERO);
         scheduler.refuse_overdue(|_, _| {});
-        scheduler.start_queued(&mut Vec::new());
+        scheduler.start_queued(&mut VecDeque::new());
         assert_eq!(tasks.map(|task| task.now_or_never().unwrap().is_ok()), [true, false]);
     }
 }

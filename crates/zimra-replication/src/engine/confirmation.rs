@@ -33,6 +33,11 @@ impl<M: StateMachine> Engine<M> {
         }
     }
 
+    /// While `is_postponed`, [`Self::advance`] asks no voter, so that more tickets share the next request.
+    pub fn postpone_confirmations(&mut self, is_postponed: bool) {
+        self.are_confirmations_postponed = is_postponed;
+    }
+
     /// Returns which of the requested tickets may have a result.
     pub fn get_ticket_progress(&self) -> TicketProgress {
         self.context.ticket_progress

@@ -53,6 +53,7 @@ pub struct Engine<M: StateMachine> {
     /// The groups whose entries in `awaited_tickets` have changed since the last turn.
     newly_awaited_groups: Vec<GroupId>,
     next_confirmation_request_at: Option<MonotonicTime>,
+    are_confirmations_postponed: bool,
     repair: Repair,
     /// Whether the last turn followed a pause.
     was_paused: bool,
@@ -84,6 +85,7 @@ impl<M: StateMachine> Engine<M> {
             awaited_tickets: FxHashMap::default(),
             newly_awaited_groups: Vec::new(),
             next_confirmation_request_at: None,
+            are_confirmations_postponed: false,
             repair: Repair::default(),
             was_paused: false,
             probes: Vec::new(),

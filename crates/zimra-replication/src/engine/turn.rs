@@ -60,7 +60,9 @@ impl<M: StateMachine> Engine<M> {
         if due_groups.is_some() {
             context.peers.send_new_notices(&context.config, now, &mut context.outbox);
         }
-        self.send_confirmation_requests();
+        if !self.are_confirmations_postponed {
+            self.send_confirmation_requests();
+        }
         self.send_checkpoints();
         self.write_checkpoints();
     }

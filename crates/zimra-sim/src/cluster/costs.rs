@@ -7,6 +7,8 @@
 use std::time::Duration;
 
 pub(super) const TURN: Duration = Duration::from_micros(29);
+/// The mean for one poll of a task or one batch of reads. It only decides when a turn yields.
+pub(super) const TURN_STEP: Duration = Duration::from_micros(10);
 pub(super) const SYNC: Duration = Duration::from_micros(120);
 
 /// For its sender, and again for its receiver.

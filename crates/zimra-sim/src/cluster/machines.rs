@@ -31,6 +31,12 @@ pub(crate) struct MachineSize {
     pub(crate) cost_scale: u32,
 }
 
+impl MachineSize {
+    pub(crate) fn get_turn_step_duration(self) -> Duration {
+        costs::TURN_STEP * self.cost_scale
+    }
+}
+
 pub(super) struct Machines {
     pub(super) size: MachineSize,
     hosts: Vec<Host>,
@@ -57,6 +63,8 @@ pub(super) struct WorkerThread {
     pub(super) is_in_turn: bool,
     /// The core's next timeout.
     deadline: Option<Timestamp>,
+    /// Whether the last turn has left work for the next, which then follows without a pause.
+    has_yielded: bool,
     /// Their values after the previous turn.
     metrics: Vec<(&'static str, u64)>,
     commit_indexes: FxHashMap<GroupId, u64>,
@@ -64,7 +72,7 @@ pub(super) struct WorkerThread {
 
 impl WorkerThread {
     pub(super) fn get_turn_time(&self, now: Timestamp) -> Option<Timestamp> {
-        self.event_loop.get_turn_time(now, self.deadline)
+        if self.has_yielded { Some(now) } else { self.event_loop.get_turn_time(now, self.deadline) }
     }
 
     /// Returns the cost of what `core` has done since the previous call, and adds that to `totals`.
@@ -258,7 +266,7 @@ impl Cluster {
             let deadline = self.advance_core(address, &mut outputs);
             let io_cost = self.compute_io_cost(address.satellite, &reads, &outputs);
             let worker = self.find_worker(address).expect("the worker has just run");
-            worker.thread.deadline = deadline;
+            (worker.thread.deadline, worker.thread.has_yielded) = (deadline, outputs.has_yielded);
             let cost = io_cost + worker.thread.measure_core(&worker.core, &mut totals) * scale;
             let event = Event::TurnFinished(address, Box::new(outputs));
             self.submit_work(get_thread(address), cost, event);

@@ -54,6 +54,8 @@ pub(crate) const START_TIME: Timestamp = Timestamp(1_000_000_000);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hardware {
     pub(crate) max_turn_delay_us: u64,
+    /// What one task or batch of reads counts toward the time after which a turn yields.
+    pub(crate) turn_step_duration: Duration,
     pub(crate) max_sync_delay_us: u64,
     pub(crate) max_clock_drift_ppm: u64,
     /// Whether a pause stops the monotonic clock too, as the suspension of a virtual machine does.

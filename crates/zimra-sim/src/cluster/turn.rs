@@ -30,6 +30,10 @@ pub(super) struct TurnOutputs {
     jobs: Vec<Job>,
     lease_events: Vec<LeaseEvent>,
     probes: Vec<SatelliteId>,
+    step_duration: Duration,
+    /// The sum of `step_duration` for the steps so far.
+    elapsed: Duration,
+    pub(super) has_yielded: bool,
 }
 
 impl Outputs for TurnOutputs {
@@ -64,6 +68,12 @@ impl Outputs for TurnOutputs {
 
     fn record_lease_event(&mut self, event: LeaseEvent) {
         self.lease_events.push(event);
+    }
+
+    fn should_yield(&mut self, work_duration: Duration) -> bool {
+        self.has_yielded = self.elapsed >= work_duration;
+        self.elapsed += self.step_duration;
+        self.has_yielded
     }
 }
 
@@ -167,6 +177,7 @@ impl Cluster {
         if mem::replace(&mut worker.slot_digest, slots.get_digest()) != slots.get_digest() {
             worker.core.handle_input(Input::Slots(slots.clone()));
         }
+        outputs.step_duration = self.hardware.turn_step_duration;
         worker.core.advance(now, outputs);
         worker.core.poll_timeout().map(|deadline| process.clock.to_true_time(deadline))
     }

@@ -190,6 +190,7 @@ impl Plan {
             config: ClusterConfig { start_offset_s, ..self.config.clone() }.into(),
             hardware: Hardware {
                 max_turn_delay_us: 20,
+                turn_step_duration: self.machine_size.get_turn_step_duration(),
                 max_sync_delay_us: 600,
                 max_clock_drift_ppm: 100,
                 pause_stops_clock: false,

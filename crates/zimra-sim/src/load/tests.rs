@@ -40,6 +40,7 @@ fn run_on_interface(
         config: config.into(),
         hardware: Hardware {
             max_turn_delay_us: 20,
+            turn_step_duration: Duration::ZERO,
             max_sync_delay_us: 600,
             max_clock_drift_ppm: 0,
             pause_stops_clock: false,

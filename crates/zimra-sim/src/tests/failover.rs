@@ -16,6 +16,7 @@ use crate::random::Random;
 const FAULT_DURATION: Duration = Duration::from_secs(10);
 pub(super) const HARDWARE: Hardware = Hardware {
     max_turn_delay_us: 50,
+    turn_step_duration: Duration::ZERO,
     max_sync_delay_us: 200,
     max_clock_drift_ppm: 0,
     pause_stops_clock: false,

@@ -20,6 +20,7 @@ mod random_keys;
 mod requests;
 mod restarts;
 mod rollbacks;
+mod short_turns;
 mod standby_lag;
 mod starved_start;
 mod stopped_clocks;

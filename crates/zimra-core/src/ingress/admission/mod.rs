@@ -1,8 +1,8 @@
 //! [`Admission`]: decides when work starts, and which work is refused instead.
 //!
-//! - **Turns stay short.** Each class starts a bounded batch in a turn. The batches shrink when turns
-//!   run late, and move apart when heartbeats queue on the network. So whichever resource is
-//!   exhausted, the excess waits here, where it costs nothing, and delays no heartbeat.
+//! - **Backlogs stay short.** Each class starts a bounded batch in a turn, and the next only when the
+//!   worker has run all of it. The batches shrink when that is late, and move apart when heartbeats queue
+//!   on the network. So whichever resource is exhausted, the excess waits here, where it costs nothing.
 //! - **A saturated machine slows all its workers.** A worker cannot refuse the work that others have
 //!   admitted, so each limits the work that loads others by its [`Slowdown`], however light it is.
 //! - **No class or cell starves another.** Every class has its batch in every turn, and within a class
@@ -82,6 +82,8 @@ struct Class<T> {
     permit: Permit,
     /// The starts that are left in this turn. A fraction carries over to the next.
     quota: f32,
+    /// The `quota` with which the current batch began.
+    granted_count: usize,
     /// Counts toward every wait, because no request's age includes its thread's wait for a core.
     run_queue_wait: Duration,
     /// The turns between which waits have been too long, with no gap of `BURST_DURATION`.
@@ -118,9 +120,9 @@ impl<T> Class<T> {
             (true, false) => MAX_STANDING_DELAY + BURST_DURATION,
             (true, true) => MAX_STANDING_DELAY,
         };
-        // Local work costs little more than its refusal, so what this turn can start is not shed.
+        // Local work costs little more than its refusal, so what one batch can start is not shed.
         let is_startable = !self.policy.is_distributed && self.has_open_window();
-        let startable_count = if is_startable { self.quota as usize } else { 0 };
+        let startable_count = if is_startable { self.granted_count } else { 0 };
         let mut excess_count = self.queue.len().saturating_sub(startable_count);
         let mut has_long_wait = false;
         let is_overdue = |(ticket, _): &(Ticket, T)| {
@@ -140,7 +142,7 @@ impl<T> Class<T> {
 }
 
 /// Each turn is `begin_turn`, `try_start` or `enqueue` for what has arrived, `refuse_overdue`, and
-/// `start_queued`.
+/// `start_queued`. One that continues a backlog has `continue_turn` instead of `begin_turn`.
 pub(crate) struct Admission<T> {
     classes: [Class<T>; WorkClass::ALL.len()],
     now: MonotonicTime,
@@ -167,6 +169,7 @@ impl<T> Admission<T> {
             queue: FairQueue::default(),
             permit: Permit::default(),
             quota: 0.0,
+            granted_count: 0,
             run_queue_wait: Duration::ZERO,
             congestion: None,
             standing_since: None,
@@ -199,9 +202,9 @@ impl<T> Admission<T> {
             let decay = (now - self.now) / PEAK_LAG_DECAY_DIVISOR;
             self.peak_lag =
                 self.peak_lag.saturating_sub(decay).max(self.lasting_lag).min(BURST_DURATION);
+            self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
         }
         self.now = now;
-        self.lag = (3 * self.lag + lag.min(BURST_DURATION)) / 4;
         // A heartbeat waits for the end of its turn, and its response for the start of another.
         self.network_delay = network_delay.saturating_sub(2 * self.lag);
         let work_share = self.slowdown.compute_work_share();
@@ -236,7 +239,13 @@ impl<T> Admission<T> {
             let keeps_quota = name == WorkClass::CachedRead && class.congestion.is_some();
             let rest = if keeps_quota { class.quota.min(batch_size) } else { class.quota.fract() };
             class.quota = rest + max_quota.min(batch_size * share);
+            class.granted_count = class.quota as usize;
         }
+    }
+
+    /// Leaves each class the rest of its batch.
+    pub(crate) fn continue_turn(&mut self, now: MonotonicTime) {
+        self.now = now;
     }
 
     /// Returns a permit if the work need not be queued.

@@ -276,6 +276,18 @@ fn feed_loads_that_fit_into_the_turn_are_not_shed() {
 }
 
 #[test]
+fn further_passes_of_a_turn_do_not_lower_its_lag() {
+    let (mut admission, lag) = (Admission::<()>::new(1), Duration::from_millis(200));
+    for turn in 1..=20 {
+        let now = MonotonicTime(0) + turn * lag;
+        for pass_lag in [lag, Duration::ZERO, Duration::ZERO] {
+            admission.begin_turn(now, pass_lag, Duration::ZERO);
+        }
+    }
+    assert!(admission.get_queue_delay() > lag * 9 / 10, "{:?}", admission.get_queue_delay());
+}
+
+#[test]
 fn one_pause_does_not_shorten_the_time_of_later_writes() {
     let mut model = Model::new();
     model.last_turn_duration = Duration::from_secs(3);
