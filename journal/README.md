@@ -126,6 +126,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [The first changes for cost, measured together](first-cost-round.md)
 - [The second changes for cost, and two defaults](second-cost-round.md)
 - [Why a fleet costs more than 0.5.0, and what limits it](third-cost-round.md)
+- [What doubled a batched send, and how much of it is back](cost-of-a-batched-send.md)
 - [The cost of a write above replication](cost-of-a-write.md)
 - [What healing, the progress entry and the write pipeline cost](cost-of-healing-and-progress.md)
 - [What the fixes of lost data and wrong answers cost](cost-of-the-fixes-after-0.6.0.md)

@@ -30,3 +30,12 @@ So the gain is 10-15%. It is probably smaller in a profile-guided build, whose h
 - **Collapsing in each satellite** left one or two of the ten pages small, with `EAGAIN`, because other satellites were running them. The launcher now runs the program once before it starts any.
 - **No address randomization** saved another 5% in both runs, presumably because the processes then share the branch predictor's entries. A program at a fixed address would
   also share 0.5-0.7 MB of relocated data for each process. Both remove a defence against exploits, so neither was kept.
+
+## A kernel that collapses no file
+
+The machines that measure Fleet had no huge page of code. They run Linux 6.18 without `CONFIG_READ_ONLY_THP_FOR_FS`, where `MADV_COLLAPSE` of a file on ext4 fails with `EINVAL`.
+But that kernel maps a huge page wherever the page cache has one, and a fault after `MADV_HUGEPAGE` reads one. So `zimra up` and `zimra --version` now evict the program and read it again, if the collapse is refused.
+Both ways also cover the program's constants. `FilePmdMapped` rose from 0 to 32 MB in three of three runs.
+
+Fleet gained 5% from this [and a few smaller changes](cost-of-a-batched-send.md#results), not the 10-15% above. That build has link-time optimization, and so less code.
+No test covers the reload, which depends on the kernel and is absent from debug builds. A collapse on `tmpfs` succeeded there too, but running satellites from a copy would hide their file from profilers.

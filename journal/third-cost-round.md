@@ -86,5 +86,5 @@ Fleet on quiet 32-core machines, **one run each, on different machines**. The la
 | 7 KB of log | 4.25 checkpoints of 1.44 KB are 6.1 KB before any entry. |
 | 9 KB of memory | Cell state alone is 8.8 KB, and the standby's copy 1.9. |
 
-**One gain is unexplained.** [Huge pages for the code](code-in-huge-pages.md) save 10-15% where they work. On the development machine all 288 processes of a cluster had them, and `MADV_COLLAPSE` also succeeded for a file that was
+**One gain was unexplained** ([until later](code-in-huge-pages.md#a-kernel-that-collapses-no-file)). [Huge pages for the code](code-in-huge-pages.md) save 10-15% where they work. On the development machine all 288 processes of a cluster had them, and `MADV_COLLAPSE` also succeeded for a file that was
 just written, evicted, or on `tmpfs`. On the machines that measure Fleet, three samples of `FilePmdMapped` were 0.
