@@ -108,6 +108,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 ## Overload
 
 - [One design for calls, deadlines and overload](calls-and-overload.md)
+- [Repeats only on evidence of loss](evidence-of-loss.md)
 - [Overload control](overload-control.md)
 - [Tuning admission in the load simulator](admission.md)
 - [Short turns](short-turns.md)

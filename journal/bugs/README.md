@@ -371,6 +371,11 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A failover under load took over 2 s (K35)](late-failover-under-load.md)
 - [A busy successor passed for one with a slow link](late-turns-passed-for-a-slow-link.md)
 - [The busiest satellites were told that their links were slow](busy-link-passed-for-a-slow-one.md)
+- [A stall passed for a slow link](stall-passed-for-a-slow-link.md)
+- [A holder with a full link asked for no check](full-link-was-not-checked.md)
+- [A call to a slow worker was repeated](slow-worker-got-repeats.md)
+- [A notice failed while its commit was slow](slow-notice-failed.md)
+- [A slow command was proposed twice](slow-command-was-proposed-twice.md)
 - [A learner deleted the last copy of a cell](learner-deletes-the-last-copy.md)
 - [A call that was sent just before a restart waited for its deadline](lost-call-waited-for-its-deadline.md)
 - [A failover during a send let an unreachable cell fail the whole list](open-intent-failed-a-list.md)

@@ -33,6 +33,8 @@ struct Peer {
     next_link_check_at: MonotonicTime,
     /// When the newest link probe that this peer has answered was sent.
     answered_link_probe_at: Option<MonotonicTime>,
+    /// The same for its pings on the direct path.
+    answered_ping_at: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
@@ -158,6 +160,16 @@ impl HealthTable {
     /// Returns whether `satellite` has answered a link probe that was sent at `time` or later.
     pub(crate) fn has_link_burst_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
         self.by_satellite.get(&satellite).is_some_and(|it| it.answered_link_probe_at >= Some(time))
+    }
+
+    pub(crate) fn record_pong(&mut self, from: SatelliteId, pinged_at: MonotonicTime) {
+        let time = &mut self.by_satellite.entry(from).or_default().answered_ping_at;
+        *time = Some(pinged_at).max(*time);
+    }
+
+    /// Returns whether `satellite` has answered a ping that was sent at `time` or later.
+    pub(crate) fn has_pong_since(&self, satellite: SatelliteId, time: MonotonicTime) -> bool {
+        self.by_satellite.get(&satellite).is_some_and(|it| it.answered_ping_at >= Some(time))
     }
 
     /// Returns the recent peers, unless they were recently listed for `successor`.

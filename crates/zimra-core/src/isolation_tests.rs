@@ -258,6 +258,27 @@ fn build_sign_in(_: u32) -> Request {
 }
 
 #[test]
+fn worker_whose_time_is_stolen_ignores_a_report_of_a_slow_link() {
+    for (stolen_share, expected_count) in [(0.0, 1), (0.3, 0)] {
+        let mut harness = Harness::new();
+        let build_request = create_requests(Location::LAGOS.to_cell(), READ);
+        harness.core.set_pressure(crate::Pressure {
+            stalled_share: 0.3,
+            stolen_share,
+            stall_ratio: 1.0,
+            run_queue_id: 0,
+            sync_delay: None,
+            idle_share: 0.0,
+        });
+        harness.send_requests(&build_request, 0, 1);
+        let frame = codec::encode(&PeerMessage::SlowLink(100_000));
+        harness.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
+        harness.send_requests(&build_request, 0, 1);
+        assert!(harness.core.list_metrics().contains(&("impairments_total", expected_count)));
+    }
+}
+
+#[test]
 fn satellite_that_sends_more_than_a_timely_burst_keeps_its_leases() {
     for (other_worker_bytes, expected_count) in [(50_000, 1), (200_000, 0)] {
         let mut harness = Harness::new();

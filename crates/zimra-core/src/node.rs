@@ -268,8 +268,10 @@ impl NodeCore {
             self.scheduler.admission.borrow_mut().begin_turn(now.monotonic, lag, network_delay);
         }
         if network_delay > MAX_STANDING_DELAY {
-            self.leases.link_probes.report_congestion();
+            let sent_bytes = self.send_rate.estimate_bytes(now.monotonic, BURST_TIMEOUT);
+            self.leases.link_probes.report_congestion(sent_bytes);
         }
+        self.callee.begin_turn(self.timeout.map_or(Duration::ZERO, |it| now.monotonic - it));
         let mut inputs = std::mem::take(&mut self.inputs);
         inputs.drain(..).for_each(|input| self.apply_input(input));
         self.inputs = inputs;
@@ -292,6 +294,7 @@ impl NodeCore {
             }
         }
         self.backlog_duration = backlog_age;
+        self.callee.send_receipts();
         self.flush_outputs(outputs);
         self.timeout = self.compute_timeout(now.monotonic);
     }
@@ -438,6 +441,7 @@ impl NodeCore {
             self.groups.proposals.borrow().get_round_deadline(now, &engine),
             self.scheduler.admission.borrow().poll_timeout(),
             self.sender.calls.borrow().poll_timeout(),
+            self.callee.poll_timeout(),
             self.worker.timers.get_next_deadline(),
             self.worker.outgoing.borrow().get_deadline(),
         ];
@@ -584,7 +588,13 @@ impl NodeCore {
                 PeerMessage::Ping(address, sent_at) => {
                     relay_routes.answer_ping(address, relay, sent_at)
                 }
+                // It answers a ping from before a reboot.
+                PeerMessage::Pong(sent_at) if sent_at > now => {}
                 PeerMessage::Pong(sent_at) => {
+                    calls.borrow_mut().handle_pong(from, sent_at);
+                    if relay.is_none() {
+                        self.leases.link_probes.handle_pong(from, sent_at);
+                    }
                     if relay_routes.handle_pong(from, relay, sent_at) {
                         calls.borrow_mut().handle_relay_route(&*self.sender, from);
                     }
@@ -598,6 +608,7 @@ impl NodeCore {
                 PeerMessage::Impaired => self.sender.borrow_health().record_impairment(now, from),
                 PeerMessage::SlowLink(proven_bytes)
                     if self.leases.link_probes.is_worker_late()
+                        || self.impairment.is_measuring_cpu
                         || self.send_rate.estimate_bytes(now, BURST_TIMEOUT) > proven_bytes => {}
                 PeerMessage::SlowLink(_) => self.prolong_impairment(
                     now + SLOW_LINK_DURATION,

@@ -89,7 +89,7 @@ impl Waiter {
     }
 }
 
-/// The engine bounds the uncommitted commands, and ends every proposal in bounded time.
+/// The engine bounds the uncommitted commands, and ends every proposal at its commit or with its lease.
 #[derive(Default)]
 pub(crate) struct Proposals {
     round_interval: Duration,

@@ -139,6 +139,7 @@ impl Status<'_> {
         let mut metrics = self.worker.counters.list_values();
         let statistics = &self.sender.calls.borrow().statistics;
         metrics.push(("resent_calls_total", statistics.resend_count));
+        metrics.push(("hedged_calls_total", statistics.hedge_count));
         metrics.push(("postponed_resends_total", statistics.postponed_resend_count));
         metrics.extend(gauges.map(|(name, value)| (name, value as u64)));
         metrics.extend(self.service.list_metrics());

@@ -17,7 +17,8 @@ pub struct Config {
     pub max_postponement: Duration,
     /// How much earlier than `election_timeout` a read lease ends, to allow for clock rate error.
     pub lease_margin: Duration,
-    /// How long a proposal may remain uncommitted before it is reported as abandoned.
+    /// The age from which an uncommitted proposal is reported as abandoned once its lease has been
+    /// transferred. A holder abandons none.
     pub proposal_timeout: Duration,
     /// How long a log batch may remain unsynced before the disk counts as stalled. An idle disk is
     /// probed at the same interval.

@@ -98,7 +98,8 @@ pub(crate) struct Impairment {
     turn_index: u8,
     /// Whether the worker is starved, and its peers may have room.
     needs_reports: bool,
-    is_measuring_cpu: bool,
+    /// Whether this worker or a peer lacks CPU time.
+    pub(crate) is_measuring_cpu: bool,
     pub(crate) is_measuring_idle_time: bool,
     pub(crate) is_measuring_disk: bool,
 }

@@ -4,12 +4,15 @@
 //! holder therefore has the next owner send a burst at a multiple of the holder's own rate. If that
 //! is late twice, while another voter's burst is in time, the cause is neither the holder nor a
 //! resource that all share. The next owner is told so, and accepts no replicas while that is repeated.
-//! Late turns delay a burst too, so a worker that has them neither makes nor accepts a report.
+//! A burst is late only against a pong that leaves just ahead of it: a stalled thread or host delays
+//! both, and only a slow link separates them. A large burst takes several turns, so a worker that
+//! lacks CPU time still neither makes nor accepts a report.
 //! A satellite that already sends more than the timely burst's rate ignores it too: no link was shown
 //! to carry its cells, and its own traffic is what the late burst waited for.
 //!
 //! A holder whose frames queue although it has CPU time asks a follower for a similar check.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,7 +36,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) const SLOW_LINK_DURATION: Duration = CHECK_INTERVAL.saturating_mul(3);
 /// The time for which the holder measures its own rate.
 pub(super) const SAMPLE_DURATION: Duration = Duration::from_millis(400);
-/// How long a burst may take beyond its round trip.
+/// How long a burst may take beyond its round trip, or after its pong.
 pub(crate) const BURST_TIMEOUT: Duration = HEARTBEAT_INTERVAL;
 /// The multiple of the holder's rate that a link must have, for checkpoints and rising load.
 const HEADROOM_FACTOR: f64 = 2.0;
@@ -46,8 +49,10 @@ pub(crate) struct LinkProbes {
     groups: Rc<Groups>,
     scheduler: Rc<Scheduler>,
     sender: Rc<CallSender>,
-    burst_received: Event,
+    answer_received: Event,
     link_congested: Event,
+    /// The size of the bursts for the last reported congestion.
+    own_burst_bytes: Cell<usize>,
 }
 
 impl LinkProbes {
@@ -57,8 +62,8 @@ impl LinkProbes {
         scheduler: Rc<Scheduler>,
         sender: Rc<CallSender>,
     ) -> Self {
-        let (burst_received, link_congested) = Default::default();
-        Self { worker, groups, scheduler, sender, burst_received, link_congested }
+        let (answer_received, link_congested, own_burst_bytes) = Default::default();
+        Self { worker, groups, scheduler, sender, answer_received, link_congested, own_burst_bytes }
     }
 
     /// Checks each other satellite that is due to own the held `cell`. It runs until it is cancelled.
@@ -80,8 +85,16 @@ impl LinkProbes {
     }
 
     /// Makes one held cell request a check of this satellite's link, unless one was requested lately.
-    pub(crate) fn report_congestion(&self) {
-        if !self.is_worker_late() && self.reserve_check(self.worker.address.satellite) {
+    /// `sent_bytes` is what it has lately sent in a [`BURST_TIMEOUT`]. A later sample would show
+    /// nothing, because admission pauses during a congestion.
+    pub(crate) fn report_congestion(&self, sent_bytes: usize) {
+        let size_bytes = (HEADROOM_FACTOR * sent_bytes as f64) as usize;
+        // A burst at the limit would not prove that the reference has the faster link.
+        if (MIN_BURST_BYTES..MAX_BURST_BYTES).contains(&size_bytes)
+            && !self.is_worker_late()
+            && self.reserve_check(self.worker.address.satellite)
+        {
+            self.own_burst_bytes.set(size_bytes);
             self.link_congested.notify(1);
         }
     }
@@ -91,10 +104,9 @@ impl LinkProbes {
         loop {
             self.link_congested.listen().await;
             if let Some(follower) = self.find_follower(group, self.worker.address.satellite)
-                && let Some(check) = self.prepare_check(group, follower).await
-                // A burst at the limit would not prove that the reference has the faster link.
-                && check.size_bytes < MAX_BURST_BYTES
+                && let Some(reference) = self.find_follower(group, follower)
             {
+                let check = LinkCheck { reference, size_bytes: self.own_burst_bytes.get() };
                 self.send_message(follower, &PeerMessage::CheckLink(check));
             }
         }
@@ -119,7 +131,12 @@ impl LinkProbes {
 
     pub(crate) fn handle_burst(&self, from: SatelliteId, sent_at: MonotonicTime) {
         self.sender.borrow_health().record_link_burst(from, sent_at);
-        self.burst_received.notify(usize::MAX);
+        self.answer_received.notify(usize::MAX);
+    }
+
+    pub(crate) fn handle_pong(&self, from: SatelliteId, sent_at: MonotonicTime) {
+        self.sender.borrow_health().record_pong(from, sent_at);
+        self.answer_received.notify(usize::MAX);
     }
 
     pub(crate) fn is_worker_late(&self) -> bool {
@@ -155,10 +172,10 @@ impl LinkProbes {
     }
 
     /// Tells the congested `holder` if the cause is its own link. A queue that both share comes and
-    /// goes under overload, so their bursts are simultaneous, and the holder's is the smaller one.
+    /// goes under overload, so their bursts are simultaneous.
     pub(crate) async fn check_holder(&self, holder: SatelliteId, check: LinkCheck) {
         for _ in 0..2 {
-            let is_late = self.is_burst_late(holder, check.size_bytes / 2);
+            let is_late = self.is_burst_late(holder, check.size_bytes);
             let is_timely = self.is_burst_timely(check.reference, check.size_bytes);
             if join(is_late, is_timely).await != (true, true) {
                 return;
@@ -183,36 +200,49 @@ impl LinkProbes {
         (((get_sent_bytes() - initial_bytes) as f64 * factor) as usize).min(MAX_BURST_BYTES)
     }
 
-    /// A satellite that sends nothing at all has failed or is paused, which the engine detects.
-    /// The burst itself may silence a slow link, so that takes a whole `CHECK_LEAD` to tell.
+    /// Returns whether the burst of `satellite` arrives over [`BURST_TIMEOUT`] after its pong. A long
+    /// queue holds up the pong too, and shows in the frames that keep arriving ahead of it. A satellite
+    /// that sends nothing at all has failed or is paused, which the engine detects.
     async fn is_burst_late(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
-        let start = self.worker.get_time().monotonic;
-        if self.is_burst_timely(satellite, size_bytes).await {
-            return false;
-        }
-        let mut check_at = start + 2 * ATTEMPT_MARGIN;
-        while check_at < start + CHECK_LEAD {
-            self.worker.timers.sleep_until(check_at).await;
+        let sent_at = self.worker.get_time().monotonic;
+        self.send_message(satellite, &PeerMessage::Ping(self.worker.address, sent_at));
+        self.send_message(satellite, &PeerMessage::LinkProbe(sent_at, size_bytes));
+        let overdue_at = sent_at + 2 * ATTEMPT_MARGIN;
+        loop {
             let now = self.worker.get_time().monotonic;
-            if !self.sender.borrow_health().is_silent(now, satellite, now - start) {
-                return true;
+            if self.sender.borrow_health().has_pong_since(satellite, sent_at)
+                || !self.sender.borrow_health().is_silent(now, satellite, now - overdue_at)
+            {
+                return !self.wait_for_burst(satellite, sent_at, now + BURST_TIMEOUT).await;
             }
-            check_at = now + BURST_TIMEOUT;
+            if now >= sent_at + CHECK_LEAD {
+                return false;
+            }
+            self.worker.timers.run_until(now + BURST_TIMEOUT, self.answer_received.listen()).await;
         }
-        false
     }
 
     async fn is_burst_timely(&self, satellite: SatelliteId, size_bytes: usize) -> bool {
-        let Worker { address, schedule, timers, .. } = &*self.worker;
+        let Worker { address, schedule, .. } = &*self.worker;
         let sent_at = self.worker.get_time().monotonic;
         let round_trip = 2 * schedule.estimate_delay(address.satellite, satellite);
         self.send_message(satellite, &PeerMessage::LinkProbe(sent_at, size_bytes));
+        self.wait_for_burst(satellite, sent_at, sent_at + round_trip + BURST_TIMEOUT).await
+    }
+
+    /// Returns whether `satellite` answers the probe from `sent_at` by `deadline`.
+    async fn wait_for_burst(
+        &self,
+        satellite: SatelliteId,
+        sent_at: MonotonicTime,
+        deadline: MonotonicTime,
+    ) -> bool {
         let burst = Box::pin(async {
             while !self.sender.borrow_health().has_link_burst_since(satellite, sent_at) {
-                self.burst_received.listen().await;
+                self.answer_received.listen().await;
             }
         });
-        timers.run_until(sent_at + round_trip + BURST_TIMEOUT, burst).await.is_some()
+        self.worker.timers.run_until(deadline, burst).await.is_some()
     }
 
     /// A burst has the lowest priority, so it measures the spare capacity and delays no other frame.

@@ -2,7 +2,8 @@
 //!
 //! All attempts of a call that arrive while this worker has it share one task, so resending does not
 //! multiply the work of a slow holder. The task ends at the caller's deadline. While it runs on the
-//! holder, receipts keep the caller from sending further attempts.
+//! holder, receipts keep the caller from sending further attempts. Those for a call with notices
+//! prolong its timeout, because no user waits for it, and a failure would only have it sent again.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;
@@ -11,7 +12,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select;
 use rustc_hash::FxHashMap;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, Priority, SatelliteId, WorkClass, WorkerAddress,
@@ -24,11 +24,15 @@ use crate::ingress::scheduler::Scheduler;
 use crate::rpc::calls::{ATTEMPT_MARGIN, HOP_LIMIT, RECEIPT_INTERVAL};
 use crate::rpc::handlers::Handlers;
 use crate::rpc::outgoing::MAX_DEFERRAL;
+use crate::rpc::receipts::{ReceiptSchedule, Receipts};
 use crate::rpc::relay_routes::RelayRoutes;
 use crate::rpc::wire::{
     Answer, Attempts, Caller, Holder, HolderCall, PeerMessage, Reply, Resolution, Route, Target,
 };
 use crate::worker::Worker;
+
+/// A call with notices runs for at most this multiple of its timeout.
+const NOTICE_TIMEOUT_FACTOR: u32 = 4;
 
 enum Execution {
     Running(Attempts),
@@ -42,6 +46,7 @@ pub(crate) struct Callee {
     scheduler: Rc<Scheduler>,
     handlers: Rc<Handlers>,
     executions: RefCell<FxHashMap<Caller, Execution>>,
+    receipts: RefCell<Receipts>,
 }
 
 impl Callee {
@@ -51,7 +56,30 @@ impl Callee {
         scheduler: Rc<Scheduler>,
         handlers: Rc<Handlers>,
     ) -> Self {
-        Self { worker, groups, scheduler, handlers, executions: RefCell::default() }
+        let (executions, receipts) = Default::default();
+        Self { worker, groups, scheduler, handlers, executions, receipts }
+    }
+
+    /// Sends the receipts that are due. That of a holder call is omitted unless its target is served.
+    pub(crate) fn send_receipts(&self) {
+        let (now, mut receipts) = (self.worker.get_time().monotonic, self.receipts.borrow_mut());
+        while let Some((caller, ReceiptSchedule { lease, .. })) = receipts.take_due_call(now) {
+            let resolution =
+                lease.map(|(target, number)| self.groups.resolve_target(target, number));
+            if let Resolution::Local(lease_number) = resolution.unwrap_or(Resolution::Local(0)) {
+                let receipt = PeerMessage::Receipt { call_id: caller.call_id, lease_number };
+                RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &receipt);
+            }
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.receipts.borrow().poll_timeout()
+    }
+
+    /// Records how late the current turn is, before its input.
+    pub(crate) fn begin_turn(&self, lateness: Duration) {
+        self.receipts.borrow_mut().turn_lateness = lateness;
     }
 
     pub(crate) fn accept_worker_call(
@@ -64,10 +92,18 @@ impl Callee {
         if self.groups.impairment_expiry.get().is_some() {
             self.worker.send_message(caller.address, Priority::Interactive, &PeerMessage::Impaired);
         }
-        let (callee, deadline) = (self.clone(), self.compute_deadline(timeout_ms));
+        let (callee, now) = (self.clone(), self.worker.get_time().monotonic);
+        let timeout = Duration::from_millis(timeout_ms.into());
+        let mut deadline = now + timeout;
+        if matches!(call, WorkerCall::Outbox(_)) && timeout >= ATTEMPT_MARGIN {
+            deadline = now + timeout * NOTICE_TIMEOUT_FACTOR;
+            let interval = timeout / 2;
+            let schedule = ReceiptSchedule { due_at: now + interval, interval, lease: None };
+            self.receipts.borrow_mut().add_call(caller, schedule);
+        }
         self.worker.spawn_task(Box::pin(async move {
-            let handler = pin!(callee.answer_worker_call(caller, &call, deadline));
-            callee.run_call(deadline, handler).await;
+            let handler = pin!(callee.answer_worker_call(caller, &call, now + timeout, deadline));
+            callee.run_call(caller, deadline, handler).await;
         }));
     }
 
@@ -91,11 +127,17 @@ impl Callee {
                 };
             }
         }
-        let (callee, deadline) = (self.clone(), self.compute_deadline(route.timeout_ms));
+        let (callee, now) = (self.clone(), self.worker.get_time().monotonic);
+        let deadline = now + Duration::from_millis(route.timeout_ms.into());
+        let schedule = ReceiptSchedule {
+            due_at: now + Duration::from_millis(route.receipt_delay_ms.into()),
+            interval: RECEIPT_INTERVAL,
+            lease: Some((route.target, route.lease_number)),
+        };
+        self.receipts.borrow_mut().add_call(caller, schedule);
         self.worker.spawn_task(Box::pin(async move {
             let call = pin!(callee.route_call(caller, route, &body, deadline));
-            let receipts = pin!(callee.send_receipts(caller, route));
-            callee.run_call(deadline, select(call, receipts)).await;
+            callee.run_call(caller, deadline, call).await;
             callee.executions.borrow_mut().remove(&caller);
         }));
     }
@@ -139,17 +181,26 @@ impl Callee {
         }
     }
 
-    fn compute_deadline(&self, timeout_ms: u32) -> MonotonicTime {
-        self.worker.get_time().monotonic + Duration::from_millis(timeout_ms.into())
-    }
-
-    async fn run_call(&self, deadline: MonotonicTime, handler: impl Future + Unpin) {
+    async fn run_call(
+        &self,
+        caller: Caller,
+        deadline: MonotonicTime,
+        handler: impl Future + Unpin,
+    ) {
         if self.worker.run_with_deadline(deadline, handler).await.is_none() {
             self.worker.counters.expired_calls.increment();
         }
+        self.receipts.borrow_mut().remove_call(caller);
     }
 
-    async fn answer_worker_call(&self, caller: Caller, call: &WorkerCall, deadline: MonotonicTime) {
+    /// `due_at` is when the caller needs the answer or a receipt.
+    async fn answer_worker_call(
+        &self,
+        caller: Caller,
+        call: &WorkerCall,
+        due_at: MonotonicTime,
+        deadline: MonotonicTime,
+    ) {
         let flow = caller.address.satellite.0.into();
         let result = match self.scheduler.admit_task(WorkClass::Admitted, flow, deadline).await {
             Ok(_permit) => self.handlers.get_service().handle_worker_call(call).await,
@@ -159,7 +210,7 @@ impl Callee {
         let may_wait = result.as_ref().is_ok_and(WorkerReply::is_deferrable)
             && caller.address.satellite != self.worker.address.satellite
             && RelayRoutes(&self.worker).find_relay(caller.address.satellite).is_none()
-            && now + 3 * MAX_DEFERRAL / 2 < deadline;
+            && now + 3 * MAX_DEFERRAL / 2 < due_at;
         let reply = caller.build_reply(result.map(Reply::Worker).into());
         if may_wait {
             self.worker.outgoing.borrow_mut().defer_message(now, caller.address, &reply);
@@ -240,22 +291,6 @@ impl Callee {
         }
     }
 
-    /// Tells `caller` that its call is running, for as long as this worker serves its target.
-    async fn send_receipts(&self, caller: Caller, route: Route) {
-        let mut delay = Duration::from_millis(route.receipt_delay_ms.into());
-        loop {
-            self.worker.timers.sleep_until(self.worker.get_time().monotonic + delay).await;
-            delay = RECEIPT_INTERVAL;
-            if let Resolution::Local(lease_number) =
-                self.groups.resolve_target(route.target, route.lease_number)
-                && matches!(self.executions.borrow().get(&caller), Some(Execution::Running(_)))
-            {
-                let receipt = PeerMessage::Receipt { call_id: caller.call_id, lease_number };
-                RelayRoutes(&self.worker).send_message(caller.address, caller.priority, &receipt);
-            }
-        }
-    }
-
     fn forward_call(&self, holder: SatelliteId, caller: Caller, route: Route, body: &[u8]) {
         self.groups.failovers.borrow_mut().add_caller(route.target, caller.address);
         self.worker.counters.forwarded_calls.increment();
@@ -284,6 +319,7 @@ impl Callee {
         if call.get_traits().may_contradict(&error) {
             let refusal = Execution::Refused(lease_number, error.into());
             self.executions.borrow_mut().insert(caller, refusal);
+            self.receipts.borrow_mut().remove_call(caller);
             self.worker.timers.sleep_until(self.worker.get_task_deadline()).await;
         }
     }

@@ -6,6 +6,7 @@ pub(crate) mod calls;
 pub(crate) mod failovers;
 pub(crate) mod handlers;
 pub(crate) mod outgoing;
+mod receipts;
 pub(crate) mod relay_routes;
 pub(crate) mod slot_probes;
 pub(crate) mod unreachable_targets;

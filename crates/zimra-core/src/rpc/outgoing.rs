@@ -56,7 +56,8 @@ impl Outgoing {
         if priority < Priority::Bulk {
             self.sent_bytes += (frame.len() - initial_bytes) as u64;
         }
-        if frame.len() >= FRAME_TARGET_BYTES {
+        // Full frames leave first, but a burst is timed from its pong and must follow that.
+        if frame.len() >= FRAME_TARGET_BYTES && !matches!(message, PeerMessage::LinkBurst(..)) {
             self.full_frames.extend(self.open_frames.remove_entry(&key));
         }
     }
@@ -167,6 +168,17 @@ mod tests {
         let deadline = outgoing.get_deadline().unwrap();
         assert_eq!(flush_frames(&mut outgoing, deadline), [(other, 1)]);
         assert_eq!(outgoing.get_deadline(), None);
+    }
+
+    #[test]
+    fn large_link_burst_leaves_after_a_control_frame() {
+        let (mut outgoing, to) = (Outgoing::default(), create_address(1, 0));
+        outgoing.push_message(to, Priority::Control, &MESSAGE);
+        let large_message = PeerMessage::LinkBurst(MonotonicTime(0), &[0; FRAME_TARGET_BYTES]);
+        outgoing.push_message(to, Priority::Bulk, &large_message);
+        let mut priorities = Vec::new();
+        outgoing.flush_peer_frames(MonotonicTime(0), |_, priority, _| priorities.push(priority));
+        assert_eq!(priorities, [Priority::Control, Priority::Bulk]);
     }
 
     #[test]

@@ -27,7 +27,8 @@ pub(crate) enum PeerMessage<'a> {
         call_id: u64,
         answer: Answer,
     },
-    /// The sender serves the target of a call under the given lease, and is still working on the call.
+    /// The sender is still working on a call, whose target it serves under the given lease. That is
+    /// 0 for a [`Self::WorkerCall`].
     Receipt {
         call_id: u64,
         lease_number: LeaseNumber,
@@ -95,7 +96,7 @@ pub(crate) enum Resolution {
 }
 
 /// Where a reply goes.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Caller {
     pub(crate) address: WorkerAddress,
     /// The same for all attempts of a call.

@@ -184,7 +184,7 @@ impl<M: StateMachine> Engine<M> {
     }
 
     /// Appends `command` to the group's log. Exactly one [`Event::Applied`] or
-    /// [`Event::ProposalAbandoned`] follows, within [`Config::proposal_timeout`].
+    /// [`Event::ProposalAbandoned`] follows, at most [`Config::proposal_timeout`] after the lease has ended.
     pub fn propose(
         &mut self,
         now: MonotonicTime,

@@ -26,7 +26,7 @@ use crate::{Defect, Event, Placement, ProposalId, ProposeError};
 
 /// A proposal that takes this long has waited in a queue.
 const SLOW_COMMIT_THRESHOLD: Duration = Duration::from_millis(200);
-/// The backlog of a congested group. A full one would outlast `proposal_timeout`, and be proposed again.
+/// The backlog of a congested group. A full one would outlast the timeouts of its requests.
 const CONGESTED_BACKLOG_BYTES: u64 = 512 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -286,7 +286,10 @@ impl<M: StateMachine> Replica<M> {
         is_heartbeat_due: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now;
-        while let Some(proposal) = self.proposals.pop_front_if(|first| first.expires_at <= now) {
+        // A leader still commits a slow proposal, which its proposer would otherwise append again.
+        while !self.is_leader()
+            && let Some(proposal) = self.proposals.pop_front_if(|first| first.expires_at <= now)
+        {
             context.emit(Event::ProposalAbandoned { group: self.group, proposal: proposal.id });
         }
         // Each step may change the role for the steps after it.
@@ -300,7 +303,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_orphan(context),
             self.query_silent_leader(context),
             self.request_announcement(context),
-            self.proposals.front().map(|proposal| proposal.expires_at),
+            self.proposals.front().filter(|_| !self.is_leader()).map(|it| it.expires_at),
         ];
         self.schedule_checkpoint(context);
         self.assert_invariants();

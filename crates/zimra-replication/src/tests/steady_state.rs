@@ -128,7 +128,7 @@ fn command_that_no_frame_carries_is_refused() {
 }
 
 #[test]
-fn uncommitted_bytes_are_bounded_and_proposals_time_out() {
+fn uncommitted_bytes_are_bounded_and_a_holder_abandons_no_proposal() {
     let mut cluster = Cluster::start();
     cluster.nodes[1].disk.latency = from_ms(60_000);
     cluster.nodes[2].disk.latency = from_ms(60_000);
@@ -136,10 +136,11 @@ fn uncommitted_bytes_are_bounded_and_proposals_time_out() {
         cluster.propose(0, 1 << 20).unwrap();
     }
     assert_eq!(cluster.propose(0, 0), Err(ProposeError::Overloaded));
-    cluster.run_for(cluster.config.proposal_timeout);
-    assert_eq!(cluster.statistics.abandoned_count, 4);
+    cluster.run_for(2 * cluster.config.proposal_timeout);
+    assert_eq!(cluster.statistics.abandoned_count, 0);
     cluster.heal();
     cluster.wait_until(from_ms(100), |cluster| cluster.count_commands(0) == Some(5));
+    assert!(cluster.nodes[0].pending_proposals.is_empty());
     cluster.write(0, 0);
 }
 

@@ -33,6 +33,11 @@ pub(crate) enum Condition {
     LinkThrottle {
         bytes_per_second: u64,
     },
+    /// Frames leave late but at the full rate, as behind a thread that waits for a core.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only directed tests cause it"))]
+    OutboundDelay {
+        delay: Duration,
+    },
     ClockOffset {
         offset_us: i64,
     },
@@ -71,6 +76,14 @@ impl Conditions {
     pub(super) fn get_run_queue_delay(&self) -> Duration {
         let delays = self.0.iter().filter_map(|(condition, _)| match *condition {
             Condition::CpuShortage { run_queue_delay } => Some(run_queue_delay),
+            _ => None,
+        });
+        delays.max().unwrap_or_default()
+    }
+
+    pub(super) fn get_outbound_delay(&self) -> Duration {
+        let delays = self.0.iter().filter_map(|(condition, _)| match *condition {
+            Condition::OutboundDelay { delay } => Some(delay),
             _ => None,
         });
         delays.max().unwrap_or_default()

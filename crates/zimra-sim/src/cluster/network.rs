@@ -50,7 +50,8 @@ impl Cluster {
         let frame_count = self.count_real_frames(from, to.satellite);
         let flow = Flow::Peer { from, to: to.satellite };
         let sent_at = sent_at.max(self.reserve_packets(from, flow, frame.len(), frame_count));
-        let route_delay = self.schedule.estimate_delay(from, to.satellite);
+        let route_delay = self.schedule.estimate_delay(from, to.satellite)
+            + self.get_satellite(from).conditions.get_outbound_delay();
         let is_duplicated = self.random.draw_bool(quality.duplication_probability);
         self.duplicated_frames.extend(is_duplicated.then(|| (now, frame.clone())));
         for _ in 0..=u8::from(is_duplicated) {

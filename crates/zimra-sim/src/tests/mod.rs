@@ -21,6 +21,7 @@ mod requests;
 mod restarts;
 mod rollbacks;
 mod short_turns;
+mod slow_holders;
 mod standby_lag;
 mod starved_start;
 mod stopped_clocks;

@@ -118,6 +118,13 @@ fn successor_with_late_turns_is_not_taken_for_one_with_a_slow_link() {
 }
 
 #[test]
+fn successor_whose_frames_are_late_is_not_taken_for_one_with_a_slow_link() {
+    let condition = Condition::OutboundDelay { delay: Duration::from_millis(150) };
+    let (outcome, _) = run_handoff_with(condition, WRITE_LEAD_TIME);
+    assert_eq!((outcome.failed_write_count, outcome.is_link_slow), (0, false));
+}
+
+#[test]
 fn holder_whose_link_is_full_passes_its_cell_on() {
     for bytes_per_second in [125_000, 175_000, 200_000, 250_000, 300_000] {
         let outcome = run_handoff(bytes_per_second, Duration::ZERO);

@@ -4,14 +4,16 @@
 //! deadline passes. That is safe because every handler is idempotent. It cannot feed an overload:
 //!
 //! - Every attempt carries the time that is left, and the callee drops it then.
-//! - A holder sends a receipt for a call that takes long, and gets no further attempt of it. Nor does one
-//!   that is still answering earlier calls. So only a loss or a failure causes a repeat, and load does not.
+//! - A holder sends a receipt for a call that takes long, and gets no further attempt of it. Nor does a
+//!   satellite that is known to work, until the same worker has received a later attempt or a ping. So
+//!   only a loss or a silence causes a repeat.
 //! - Repeats and hedges come from one budget, which answers refill.
 //!
 //! A holder does not store every refusal, so a delayed attempt could still succeed after one. Such a
 //! refusal is final only once every attempt has been refused. Until then the outcome is unknown.
 
 mod budget;
+mod channels;
 mod router;
 mod search;
 #[cfg(test)]
@@ -31,6 +33,7 @@ use zimra_protocol::{
 };
 
 use self::budget::ResendBudget;
+use self::channels::Channels;
 use self::router::{Guesses, Router};
 pub(crate) use self::search::send_voter_queries;
 use crate::rpc::wire::{
@@ -61,7 +64,7 @@ pub(crate) trait Context {
 #[derive(Clone, Copy)]
 pub(crate) enum Destination {
     Holder(Target),
-    /// Such a call has one attempt.
+    /// Such a call has one attempt. Each receipt restarts its timeout.
     Worker(WorkerAddress),
 }
 
@@ -101,9 +104,11 @@ struct Call<T> {
 
 #[derive(Default)]
 pub(crate) struct Statistics {
-    /// Repeats and hedges.
+    /// The attempts that followed a failed one.
     pub(crate) resend_count: u64,
-    /// Those that the budget did not allow.
+    /// The backup copies, and the archive's hedges and pushes. No failure precedes them.
+    pub(crate) hedge_count: u64,
+    /// The resends and hedges that the budget did not allow.
     pub(crate) postponed_resend_count: u64,
 }
 
@@ -122,8 +127,7 @@ pub(crate) struct Calls<T> {
     elections: FxHashMap<Target, Holder>,
     /// By host index, when one of its satellites last answered a call that was sent to no other.
     host_answer_times: FxHashMap<usize, MonotonicTime>,
-    /// When the newest attempt was sent that each satellite has answered or sent a receipt for.
-    received_attempt_times: FxHashMap<SatelliteId, MonotonicTime>,
+    channels: Channels,
     results: Vec<(T, Result<Reply, Error>)>,
     pub(crate) statistics: Statistics,
 }
@@ -149,7 +153,7 @@ impl<T> Calls<T> {
             timers: BTreeSet::new(),
             elections: FxHashMap::default(),
             host_answer_times: FxHashMap::default(),
-            received_attempt_times: FxHashMap::default(),
+            channels: Channels::default(),
             results: Vec::new(),
             statistics: Statistics::default(),
         }
@@ -212,7 +216,7 @@ impl<T> Calls<T> {
 
     /// Returns whether the budget allows a hedge that is a call of its own.
     pub(crate) fn take_hedge_token(&mut self, now: MonotonicTime) -> bool {
-        self.take_token(now, CallTraits { is_optional: true, ..CallTraits::default() })
+        self.take_hedge_token_for(now, CallTraits::default())
     }
 
     pub(crate) fn handle_answer(
@@ -289,8 +293,13 @@ impl<T> Calls<T> {
     pub(crate) fn handle_receipt(&mut self, context: &impl Context, holder: Holder, id: u64) {
         let Some(mut call) = self.remove_call(id) else { return };
         self.record_arrival(&call, holder.satellite);
-        if holder.lease_number >= call.highest_lease_number {
-            let now = context.get_time().monotonic;
+        let now = context.get_time().monotonic;
+        if let (Destination::Worker(_), Some((_, started_at))) =
+            (call.request.destination, &mut call.attempt)
+        {
+            call.request.deadline = now + (call.request.deadline - *started_at);
+            (*started_at, call.wake_at) = (now, call.request.deadline);
+        } else if holder.lease_number >= call.highest_lease_number {
             call.attempt = Some((holder, now));
             call.highest_lease_number = holder.lease_number;
             call.wake_at = now + RECEIPT_INTERVAL + compute_margin(context) - ATTEMPT_MARGIN / 2;
@@ -303,9 +312,22 @@ impl<T> Calls<T> {
         if let Some(&(_, sent_at)) =
             call.attempt_times.iter().find(|it| it.0.satellite == satellite)
         {
-            let time = self.received_attempt_times.entry(satellite).or_default();
-            *time = sent_at.max(*time);
+            let to = self.locate_worker(call, satellite);
+            self.channels.record_arrival(to, call.request.priority, sent_at);
         }
+    }
+
+    pub(crate) fn handle_pong(&mut self, from: SatelliteId, pinged_at: MonotonicTime) {
+        self.channels.record_pong(from, pinged_at);
+    }
+
+    /// Returns the worker of `satellite` that gets the attempts of `call`.
+    fn locate_worker(&self, call: &Call<T>, satellite: SatelliteId) -> WorkerAddress {
+        let worker = match call.request.destination {
+            Destination::Holder(target) => target.to_group(0).select_worker(self.worker_layout),
+            Destination::Worker(to) => to.worker,
+        };
+        WorkerAddress { satellite, worker }
     }
 
     /// Sends the pending and the future calls for `target` to `holder`.
@@ -327,7 +349,7 @@ impl<T> Calls<T> {
         lost_calls.sort_unstable_by_key(|(id, ..)| *id);
         for (id, target, holder) in lost_calls {
             let Some(mut call) = self.remove_call(id) else { continue };
-            if self.take_token(now, call.request.traits) {
+            if self.take_resend_token(now, call.request.traits) {
                 self.send_attempt(context, id, &mut call, target, holder);
             }
             self.insert_call(id, call);
@@ -399,11 +421,7 @@ impl<T> Calls<T> {
     fn probe_silent_host(&self, context: &impl Context, call: &Call<T>) {
         let Some((Holder { satellite, .. }, sent_at)) = call.attempt else { return };
         if self.host_answer_times.get(&self.schedule.get_host(satellite)) <= Some(&sent_at) {
-            let worker = match call.request.destination {
-                Destination::Holder(target) => target.to_group(0).select_worker(self.worker_layout),
-                Destination::Worker(to) => to.worker,
-            };
-            context.probe_path(WorkerAddress { satellite, worker });
+            context.probe_path(self.locate_worker(call, satellite));
         }
     }
 
@@ -427,8 +445,9 @@ impl<T> Calls<T> {
         }
     }
 
-    /// A callee that answers other calls has lost this attempt if it has received a later one, and is
-    /// behind with its input otherwise. A callee that cannot find the holder says so.
+    /// A satellite works if it answers other calls, or if it sends frames and the local replica names
+    /// it as the holder. Its worker has then lost this attempt if it has received a later one or a
+    /// ping, and is behind with its input otherwise. A callee that cannot find the holder says so.
     fn handle_timeout(
         &mut self,
         context: &impl Context,
@@ -439,18 +458,27 @@ impl<T> Calls<T> {
         let now = context.get_time().monotonic;
         if let Some((holder, sent_at)) = call.attempt {
             let (satellite, margin) = (holder.satellite, compute_margin(context));
-            let is_answering = self.router.peers.has_replied_since(satellite, now - margin / 2);
-            let is_lost = self.received_attempt_times.get(&satellite) > Some(&sent_at);
+            let (peers, resolution) = (&self.router.peers, context.resolve_target(target, 0));
+            let is_working = peers.has_replied_since(satellite, now - margin / 2)
+                || matches!(resolution, Resolution::Remote(it) if it.satellite == satellite
+                    && it.lease_number >= holder.lease_number
+                    && !peers.is_silent(now, satellite, margin));
+            let (to, priority) = (self.locate_worker(call, satellite), call.request.priority);
+            let is_lost = self.channels.has_received_after(to, priority, sent_at);
             // A route outage silences the right satellite too, and the next guess may be its cause.
-            let is_first_guess = call.attempt_count == 1
-                && matches!(context.resolve_target(target, 0), Resolution::Absent);
+            let is_first_guess =
+                call.attempt_count == 1 && matches!(resolution, Resolution::Absent);
             call.wake_at = now + margin / 2;
-            if (if is_answering { is_lost } else { is_first_guess })
-                && self.take_token(now, call.request.traits)
+            if (if is_working { is_lost } else { is_first_guess })
+                && self.take_resend_token(now, call.request.traits)
             {
                 self.send_attempt(context, id, call, target, holder);
             }
-            if is_answering {
+            if is_working {
+                let interval = self.estimate_round_trip(satellite) + margin;
+                if !is_lost && self.channels.try_start_ping(now, to, priority, interval) {
+                    context.send_message(to, priority, &PeerMessage::Ping(self.address, now));
+                }
                 return;
             }
             self.router.peers.record_timeout(now, satellite, sent_at);
@@ -485,7 +513,7 @@ impl<T> Calls<T> {
         // A lease change is rare and makes the earlier attempts useless, so following it is free.
         let is_allowed = call.attempt_count == 0
             || holder.lease_number > call.highest_lease_number && reported.is_some()
-            || !is_holder_silent && self.take_token(now.monotonic, call.request.traits);
+            || !is_holder_silent && self.take_resend_token(now.monotonic, call.request.traits);
         if is_allowed {
             self.send_attempt(context, id, call, target, holder);
             if reported.is_none() {
@@ -522,7 +550,7 @@ impl<T> Calls<T> {
     ) {
         let NewCall { ref body, traits, priority, deadline, handler_time, .. } = call.request;
         let now = context.get_time().monotonic;
-        let round_trip = 2 * self.schedule.estimate_delay(self.address.satellite, holder.satellite);
+        let round_trip = self.estimate_round_trip(holder.satellite);
         call.attempt = Some((holder, now));
         call.attempt_count = call.attempt_count.saturating_add(1);
         call.attempt_times.push((holder, now));
@@ -541,8 +569,7 @@ impl<T> Calls<T> {
             class: traits.request_class.unwrap_or(WorkClass::Admitted),
             attempts: Attempts::from_number(call.attempt_count),
         };
-        let worker = target.to_group(0).select_worker(self.worker_layout);
-        let to = WorkerAddress { satellite: holder.satellite, worker };
+        let to = self.locate_worker(call, holder.satellite);
         context.send_message(to, priority, &PeerMessage::HolderCall(caller, route, body));
 
         // A lost attempt on a distant satellite costs much of a request's time. So unless that
@@ -553,17 +580,32 @@ impl<T> Calls<T> {
             && priority < Priority::Bulk
             && !traits.may_write_after_refusal
             && let Some(satellite) = self.router.find_backup(now, target, to.satellite)
-            && self.take_token(now, CallTraits { is_optional: true, ..traits })
+            && self.take_hedge_token_for(now, traits)
         {
             let message = PeerMessage::BackupCall(to.satellite, caller, route, body);
-            context.send_message(WorkerAddress { satellite, worker }, priority, &message);
+            context.send_message(WorkerAddress { satellite, ..to }, priority, &message);
         }
+    }
+
+    fn estimate_round_trip(&self, satellite: SatelliteId) -> Duration {
+        2 * self.schedule.estimate_delay(self.address.satellite, satellite)
+    }
+
+    fn take_resend_token(&mut self, now: MonotonicTime, traits: CallTraits) -> bool {
+        let has_token = self.take_token(now, traits);
+        self.statistics.resend_count += u64::from(has_token);
+        has_token
+    }
+
+    fn take_hedge_token_for(&mut self, now: MonotonicTime, traits: CallTraits) -> bool {
+        let has_token = self.take_token(now, CallTraits { is_optional: true, ..traits });
+        self.statistics.hedge_count += u64::from(has_token);
+        has_token
     }
 
     fn take_token(&mut self, now: MonotonicTime, traits: CallTraits) -> bool {
         let budget = if traits.is_probe { &mut self.probe_budget } else { &mut self.budget };
         let has_token = budget.take_token(now, traits.is_optional);
-        self.statistics.resend_count += u64::from(has_token);
         self.statistics.postponed_resend_count += u64::from(!has_token);
         has_token
     }

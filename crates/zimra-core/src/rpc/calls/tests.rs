@@ -25,6 +25,7 @@ struct MockContext {
     queue_delay: Cell<Duration>,
     attempts: RefCell<Vec<SentAttempt>>,
     query_count: Cell<usize>,
+    ping_times: RefCell<Vec<MonotonicTime>>,
 }
 
 impl Context for MockContext {
@@ -48,6 +49,7 @@ impl Context for MockContext {
             PeerMessage::BackupCall(_, caller, route, _) => (caller, route, true),
             PeerMessage::VoterQuery(..) => return self.query_count.update(|count| count + 1),
             PeerMessage::WorkerCall(..) => return,
+            PeerMessage::Ping(_, time) => return self.ping_times.borrow_mut().push(time),
             _ => panic!("only calls are expected"),
         };
         let time_ms = (self.now.get().monotonic - START.monotonic).as_millis();
@@ -81,6 +83,7 @@ impl Fixture {
             queue_delay: Cell::default(),
             attempts: RefCell::default(),
             query_count: Cell::default(),
+            ping_times: RefCell::default(),
         };
         let layout = WorkerLayout { worker_count: 1, zone_resolution: 5, has_worker_table: false };
         let calls = Calls::new(WorkerAddress { satellite, worker: 0 }, layout, schedule, 0, 1);
@@ -115,6 +118,24 @@ impl Fixture {
             was_interrupted: false,
         };
         self.calls.start_call(&self.context, request, ())
+    }
+
+    fn start_worker_call(&mut self, worker: u8, priority: Priority) -> u64 {
+        let request = NewCall {
+            destination: Destination::Worker(WorkerAddress { satellite: self.voters[0], worker }),
+            body: Bytes::new(),
+            traits: CallTraits::default(),
+            priority,
+            deadline: self.context.now.get().monotonic + TIMEOUT,
+            handler_time: Duration::ZERO,
+            was_interrupted: false,
+        };
+        self.calls.start_call(&self.context, request, ())
+    }
+
+    /// Answers the newest ping.
+    fn answer_ping(&mut self) {
+        self.calls.handle_pong(self.voters[0], *self.context.ping_times.borrow().last().unwrap());
     }
 
     fn run_until(&mut self, monotonic: MonotonicTime) {
@@ -194,25 +215,62 @@ fn owner_that_answers_other_calls_gets_a_repeat_only_if_it_has_received_a_later_
 }
 
 #[test]
-fn answer_to_a_later_worker_call_shows_that_an_attempt_was_lost() {
+fn answer_to_a_later_worker_call_shows_a_loss_only_for_the_same_worker_and_priority() {
+    use Priority::{Control, Interactive};
+    for (worker, priority, expected_count) in
+        [(0, Interactive, 2), (1, Interactive, 1), (0, Control, 1)]
+    {
+        let mut fixture = Fixture::new(Location::LAGOS);
+        let owner = fixture.voters[0];
+        fixture.start_call(true);
+        let now = START.monotonic + Duration::from_millis(200);
+        fixture.run_until(now);
+        let id = fixture.start_worker_call(worker, priority);
+        fixture.calls.handle_answer(now, owner, id, Ok(Reply::CellCreated).into());
+        fixture.run_to_timeout();
+        assert_eq!(fixture.list_destinations(), vec![owner; expected_count]);
+    }
+}
+
+#[test]
+fn calls_to_a_working_satellite_share_a_ping_and_are_repeated_only_after_its_pong() {
+    for has_replica in [false, true] {
+        let mut fixture = Fixture::new(Location::LAGOS);
+        let holder = Holder { lease_number: 1, satellite: fixture.voters[0] };
+        if has_replica {
+            fixture.context.resolution.set(Resolution::Remote(holder));
+        }
+        let run_to_timeout = |fixture: &mut Fixture| {
+            let (time, peers) =
+                (fixture.calls.poll_timeout().unwrap(), &mut fixture.calls.router.peers);
+            match has_replica {
+                true => peers.record_frame(time, holder.satellite),
+                false => peers.record_reply(time, holder.satellite),
+            }
+            fixture.run_until(time);
+        };
+        (0..3).for_each(|_| _ = fixture.start_call(true));
+        (0..2).for_each(|_| run_to_timeout(&mut fixture));
+        assert_eq!(fixture.list_destinations(), [holder.satellite; 3]);
+        assert_eq!(fixture.context.ping_times.borrow().len(), 1);
+        fixture.answer_ping();
+        run_to_timeout(&mut fixture);
+        assert_eq!(fixture.list_destinations(), [holder.satellite; 6]);
+    }
+}
+
+#[test]
+fn worker_call_fails_one_timeout_after_its_last_receipt() {
     let mut fixture = Fixture::new(Location::LAGOS);
-    let owner = fixture.voters[0];
-    fixture.start_call(true);
-    let now = START.monotonic + Duration::from_millis(200);
-    fixture.run_until(now);
-    let request = NewCall {
-        destination: Destination::Worker(WorkerAddress { satellite: owner, worker: 0 }),
-        body: Bytes::new(),
-        traits: CallTraits::default(),
-        priority: Priority::Interactive,
-        deadline: now + TIMEOUT,
-        handler_time: Duration::ZERO,
-        was_interrupted: false,
-    };
-    let id = fixture.calls.start_call(&fixture.context, request, ());
-    fixture.calls.handle_answer(now, owner, id, Ok(Reply::CellCreated).into());
-    fixture.run_to_timeout();
-    assert_eq!(fixture.list_destinations(), [owner; 2]);
+    let id = fixture.start_worker_call(0, Priority::Interactive);
+    let holder = Holder { lease_number: 0, satellite: fixture.voters[0] };
+    for index in 1..=4 {
+        fixture.run_until(START.monotonic + index * TIMEOUT / 2);
+        fixture.calls.handle_receipt(&fixture.context, holder, id);
+    }
+    fixture.run_to_end();
+    assert_eq!(fixture.context.now.get().monotonic, START.monotonic + 3 * TIMEOUT);
+    assert_eq!(fixture.take_result(), Some(Err(ErrorCode::OutcomeUnknown)));
 }
 
 #[test]
@@ -251,7 +309,8 @@ fn repeats_of_a_lost_long_poll_stay_apart() {
     fixture.start_long_call(false, Duration::from_secs(1));
     while let Some(time) = fixture.calls.poll_timeout() {
         fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
-        fixture.calls.received_attempt_times.insert(fixture.voters[0], time);
+        let to = WorkerAddress { satellite: fixture.voters[0], worker: 0 };
+        fixture.calls.channels.record_arrival(to, Priority::Interactive, time);
         fixture.run_until(time);
     }
     let attempts = fixture.context.attempts.borrow();
