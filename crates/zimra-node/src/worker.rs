@@ -17,7 +17,7 @@ use zimra_transport::AcceptedSocket;
 
 use crate::liveness::PendingProbes;
 use crate::mailbox::Mailbox;
-use crate::runner::Components;
+use crate::runner::{Components, LoadForecast};
 use crate::satellite::Satellite;
 use crate::terminals::{Reply, Shard, TerminalShards};
 use crate::{admin, links};
@@ -52,6 +52,7 @@ pub(crate) struct Worker {
     pub(crate) index: u8,
     pub(crate) mailbox: Arc<Mailbox<Message>>,
     pub(crate) core: NodeCore,
+    pub(crate) forecast: LoadForecast,
     terminals: TerminalShards,
     probes: PendingProbes,
     /// Whether the core must advance before its timeout.
@@ -91,6 +92,7 @@ impl Worker {
             satellite,
             index,
             mailbox,
+            forecast: LoadForecast::default(),
             terminals: TerminalShards::new(index),
             probes: PendingProbes::default(),
             has_input: false,

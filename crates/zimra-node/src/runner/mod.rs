@@ -7,7 +7,10 @@
 //! that is busy, the links leave it, so that no frame waits for a worker's turn.
 //! A busy thread of workers or of terminals gives half of them to a new one, and that of a single worker
 //! gives its terminals away. A light thread passes its components to one that has room, and ends.
+//!
+//! A thread's load includes the [`LoadForecast`] of its workers, so a successor splits before a handoff.
 
+mod forecast;
 mod sync_timer;
 #[cfg(test)]
 mod tests;
@@ -25,6 +28,7 @@ use zimra_protocol::{MemoryPart, MonotonicTime, Now};
 use zimra_storage::SchedulerClock;
 use zimra_transport::read_monotonic_clock;
 
+pub(crate) use self::forecast::LoadForecast;
 use self::sync_timer::SyncTimer;
 pub(crate) use self::thread_loads::{Owner, ThreadLoads};
 use self::utilization::{Load, Sample, Utilization};
@@ -41,6 +45,8 @@ use crate::worker::{self, TurnOutput, Worker};
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
 /// How often a core can advance in one turn: for its input, a local call, and a local reply.
 const MAX_PASS_COUNT: usize = 3;
+/// A thread with less load follows too few entries to fill one, so it does not sample a forecast.
+const MIN_FORECAST_LOAD: f64 = 0.05;
 /// For how long a buffer keeps the capacity of its largest burst. No thread wakes up for this.
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -63,6 +69,10 @@ impl Components {
 
     fn count_components(&self) -> (usize, usize) {
         (self.workers.len(), self.terminals.len())
+    }
+
+    fn sum_forecasts(&self) -> f64 {
+        self.workers.iter().map(|it| it.forecast.get_load()).sum()
     }
 
     fn record_load(&self, thread_loads: &ThreadLoads, load: f64) {
@@ -152,6 +162,7 @@ impl Runner {
         let mut utilization = self.reset_utilization();
         let (mut meter, mut stolen_share) = (SlowdownMeter::default(), 0.0);
         let turn_clock = satellite.liveness.watch_thread();
+        let mut mean_load = if self.is_main { 0.0 } else { 1.0 };
         let mut next_release_at = read_monotonic_clock();
         loop {
             if let Some(pressure) = self.poll_meter(&mut meter) {
@@ -177,16 +188,26 @@ impl Runner {
                 next_release_at = now + MEMORY_RELEASE_INTERVAL;
                 self.release_memory();
             }
+            if mean_load + self.components.sum_forecasts() >= MIN_FORECAST_LOAD
+                && self.sample_forecasts(now)
+                && self.split_by_forecast()
+            {
+                utilization = self.reset_utilization();
+            }
             if !utilization.is_sample_due(now) {
                 continue;
             }
-            match utilization.record_sample(Sample::read_thread(now), stolen_share) {
-                Some(Load::Busy) => {
-                    self.split_thread();
-                    utilization = self.reset_utilization();
-                }
-                Some(Load::Mean(load)) if self.merge_thread(load) => break,
-                Some(Load::Mean(_)) | None => {}
+            mean_load = match utilization.record_sample(Sample::read_thread(now), stolen_share) {
+                Some(Load::Busy) => 1.0,
+                Some(Load::Mean(load)) => load,
+                None => continue,
+            };
+            let load = mean_load + self.components.sum_forecasts();
+            if load >= 1.0 {
+                self.split_thread();
+                utilization = self.reset_utilization();
+            } else if self.merge_thread(load) {
+                break;
             }
         }
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
@@ -245,8 +266,31 @@ impl Runner {
         }
     }
 
-    /// Starts a new interval. Until it has ended, nothing merges into this thread.
-    fn reset_utilization(&self) -> Utilization {
+    /// Samples the forecasts that are due. Returns whether any was.
+    fn sample_forecasts(&mut self, now: MonotonicTime) -> bool {
+        let Satellite { schedule, id, clock, .. } = &*self.satellite;
+        let mut has_sample = false;
+        for Worker { forecast, core, .. } in &mut self.components.workers {
+            if forecast.is_sample_due(now) {
+                forecast.sample_core(core, schedule, *id, clock.read_time());
+                has_sample = true;
+            }
+        }
+        has_sample
+    }
+
+    /// Splits for as long as the forecasts alone make the thread busy. Returns whether it did.
+    fn split_by_forecast(&mut self) -> bool {
+        let mut has_split = false;
+        while self.components.sum_forecasts() >= 1.0 && self.split_thread() {
+            has_split = true;
+        }
+        has_split
+    }
+
+    /// Starts a new interval for changed components. Until it has ended, nothing merges into this thread.
+    fn reset_utilization(&mut self) -> Utilization {
+        self.split_by_forecast();
         self.components.record_load(&self.satellite.thread_loads, 1.0);
         Utilization::new(Sample::read_thread(read_monotonic_clock()))
     }
@@ -264,20 +308,21 @@ impl Runner {
     }
 
     /// Moves components to a new thread. A process that is out of file descriptors keeps them here.
-    fn split_thread(&mut self) {
+    /// Returns whether any moved.
+    fn split_thread(&mut self) -> bool {
         self.submit_log_batches();
         let Components { links, workers, terminals } = &mut self.components;
         let (moved_worker_count, moved_shard_count) = match (links.is_some(), workers.len()) {
-            (true, 0) => return,
+            (true, 0) => return false,
             (true, _) => (0, 0),
             (false, 0) => (0, terminals.len() / 2),
             (false, 1) => (0, terminals.len()),
             (false, count) => (count / 2, 0),
         };
         if links.is_none() && moved_worker_count + moved_shard_count == 0 {
-            return;
+            return false;
         }
-        let Ok(runner) = Self::new(self.satellite.clone()) else { return };
+        let Ok(runner) = Self::new(self.satellite.clone()) else { return false };
         let workers = workers.split_off(workers.len() - moved_worker_count);
         let mut shards = terminals.split_off(terminals.len() - moved_shard_count);
         let is_moved = |index| workers.iter().any(|worker| worker.index == index);
@@ -294,6 +339,7 @@ impl Runner {
             arenas::select_added_arena();
             runner.run_components(moved)
         });
+        true
     }
 
     /// Publishes the thread's `load`, and passes its components to threads that have room for them.

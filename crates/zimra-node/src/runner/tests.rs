@@ -7,7 +7,7 @@ use tokio::runtime::Builder;
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Location;
 use zimra_protocol::api::{AccountRequest, ClientFrame, Request, ServerFrame};
-use zimra_protocol::{ErrorCode, SatelliteId, WorkerAddress};
+use zimra_protocol::{ErrorCode, GroupId, SatelliteId, WorkerAddress};
 use zimra_transport::{
     Connector, Credential, Listener, Role, TerminalConnection, generate_credentials,
 };
@@ -191,4 +191,26 @@ fn terminal_threads_refuse_requests_while_their_worker_is_blocked_and_return_to_
     serve_client(&mut runner, || client.exchange_pings(10));
     run_until(&mut runner, |components| components.count_components() == (2, 4));
     serve_client(&mut runner, || client.exchange_pings(10));
+}
+
+#[test]
+fn idle_thread_splits_as_far_as_the_forecast_of_its_workers_requires() {
+    // One worker fills a thread at 2,400 entries a second.
+    for (entry_count, has_links, expected_counts) in
+        [(1_000, true, (2, 4)), (2_000, false, (1, 2)), (3_000, false, (1, 0))]
+    {
+        let (_root, mut runner, connector) = start_satellite();
+        let mut client = serve_client(&mut runner, || Client::connect(&connector));
+        serve_client(&mut runner, || client.exchange_pings(1));
+        for worker in &mut runner.components.workers {
+            for (time, index) in [(0, 0), (1_000_000, entry_count)] {
+                let commit_indexes = [(GroupId::Directory(0), index)].into();
+                worker.forecast.record_sample(MonotonicTime(time), commit_indexes);
+            }
+        }
+        runner.reset_utilization();
+        assert_eq!(runner.components.links.is_some(), has_links);
+        assert_eq!(runner.components.count_components(), expected_counts);
+        serve_client(&mut runner, || client.exchange_pings(10));
+    }
 }

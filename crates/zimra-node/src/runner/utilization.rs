@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use zimra_protocol::MonotonicTime;
 
 /// Above this share of a core, requests begin to wait for each other.
-const MAX_UTILIZATION: f64 = 0.6;
+pub(super) const MAX_UTILIZATION: f64 = 0.6;
 /// The CPU time above that share for which a thread is busy. At full load it takes 12.5 ms.
 const MAX_EXCESS_CPU_TIME: Duration = Duration::from_millis(5);
 /// A thread merges by its mean load over this long.
