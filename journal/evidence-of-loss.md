@@ -21,6 +21,8 @@ That scenario was not kept. A real `hot_zone` at up to seven times its peak had 
 | A far satellite passes 20 posts to voters whose turns are 80, 100, 150 and 200 ms late: repeats | 20, 36, 10, 48 | 16, 0, 12, 42 | The same |
 | Syncs of 1.3 s on the receiver's voters: failed notices; proposals | 18; 95 | 0; 42 | [Notices](bugs/slow-notice-failed.md), [proposals](bugs/slow-command-was-proposed-twice.md) |
 
+The rows were measured on intermediate builds, before turns were bounded.
+
 ## Options
 
 | Option | Verdict |
@@ -45,4 +47,5 @@ An intermediate build had one retry signal in seed 7, which I did not trace.
 - **An impaired worker makes callers avoid its whole satellite** for 9 s.
 - **A relay route starts if the relayed pong merely arrives first.**
 - **Log entries are retransmitted after 50 ms of silence.** That keeps a commit short after a route's outage.
+- **The 64 MiB bound on received post notices restarts at each tick,** although earlier relays are unfinished. They can now last four times as long. Only the senders' windows bound them.
 - **A forwarded refusal has no retry delay,** and the answer to a notice names no holder.

@@ -9,6 +9,6 @@ or the lease ended during the sample.
 
 **Fix.** The size comes from what the whole satellite sent just before, and the request leaves at once.
 
-**Test.** That test, unchanged. Of 16 rates from 110,000 to 330,000 bytes a second, 15 pass the cell on after 56 to 141 failed writes. In the traced runs, an election usually moves it before any check has ended.
+**Test.** That test, unchanged. On an intermediate build, of 16 rates from 110,000 to 330,000 bytes a second, 15 pass the cell on after 56 to 141 failed writes. In the traced runs, an election usually moves it before any check has ended.
 
 **Open.** At 310,000 the holder is told that its link is slow, but still holds the cell 8 s after the throttle began. I did not trace that, or run that rate before these changes.

@@ -11,6 +11,6 @@ log entries kept arriving. And a receipt was a task with a timer, which started 
 A turn sends the due receipts itself, earlier by its own lateness (`rpc/receipts.rs`). See [the design](../evidence-of-loss.md).
 
 **Tests.** `holder_with_late_turns_gets_no_resent_call_from_its_follower` had 14 repeats for 60 posts without the follower's rule, and has none.
-`answer_to_a_later_worker_call_shows_a_loss_only_for_the_same_worker_and_priority` covers the channels.
+`answer_to_a_later_worker_call_shows_a_loss_only_for_the_same_worker_and_priority` fails without the channels.
 
 **Cost.** If only other workers have answered, a lost attempt is repeated one round trip and up to 110 ms later.

@@ -15,6 +15,6 @@ Two changes were needed with it:
 - A holder's burst was half as large as its reference's. Timed from its pong it would have no margin on a full link, so both are now equal. A shared queue delays only the reference's.
 
 **Tests.** `successor_whose_frames_are_late_is_not_taken_for_one_with_a_slow_link` fails without the fix. `client_follows_the_lease_past_a_throttled_successor` failed without the
-first change. `worker_whose_time_is_stolen_ignores_a_report_of_a_slow_link` covers the guard.
+first change. `worker_whose_time_is_stolen_ignores_a_report_of_a_slow_link` fails without the guard.
 
 **Cost.** On a link with a long queue, each of a check's two rounds takes up to 200 ms longer. It was not measured on many machines.
