@@ -39,6 +39,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Cells among slots that stay vacant](cells-among-vacant-slots.md)
 - [Displaced owners](displaced-owners.md)
 - [Divided zones](divided-zones.md)
+- [Threads before a handoff](threads-before-a-handoff.md)
 
 ## Replication and failover
 

@@ -83,7 +83,7 @@ has over 3%. It has 10-12%, mostly for encoding log entries, frames and checkpoi
 
 ## What is left
 
-- **A zone's handoff has a send p99 of 148-182 ms.** Its pauses were 7-38 ms at the median, and up to 65. In the one handoff that I traced, the successor went from half a core on two threads to over three cores,
-  and took about 70 ms to give each worker a thread. Its workers then used 60-100% of a core for at least a second, which is when the 56,000 event streams move. Splitting the threads before the handoff is untried.
+- **A zone's handoff had a send p99 of 148-182 ms.** Its pauses were 7-38 ms at the median, and up to 65. In the one handoff that I traced, the successor went from half a core on two threads to over three cores,
+  and took about 70 ms to give each worker a thread. Its workers then used 60-100% of a core for at least a second, which is when the 56,000 event streams move. It now [splits before the handoff](threads-before-a-handoff.md).
 - **Health is still the satellite's.** If one worker of a divided zone gives its leases away, the gateway leaves with all its sessions, until a probe for a cell of another worker is answered. Either way some requests are forwarded.
 - The table knows only the population of the data. A zone that is populous elsewhere keeps one worker, and needs `zone_resolution = 4`.
