@@ -40,6 +40,21 @@ A temporary patch timed each turn's parts. A saturated worker spends 25% on inpu
 C is chosen. It halves a saturated worker's commits at about the same goodput. Below saturation it gains nothing: at 23,000 a second, the median send took 58 ms with it and 56 without.
 What landed also runs expired timers first, and refuses overdue work in every turn. Those two were not timed.
 
+## The hot zone
+
+`hot_zone.toml` with divided zones ran once without C and once with it, 45 minutes apart. The later build also has the archive's and the huge pages' changes, and the hypervisor took about 1.6 of its cores.
+
+| | Without | With C |
+|---|---|---|
+| Commit over all steps: median; p99, ms | 29; 148 | 21; 49 |
+| Local send at the peak: median; p99, ms | 34; 64 | 35; 66 |
+| Errors a second at 1; 2; 3 times the peak | 0; 0; 0 | 0; 0; **5,758** |
+| Goodput at 3; 4.5; 7 times | 137,400; 164,800; 141,500 | 131,000; 144,900; 155,600 |
+| Writes without an answer for 2 s | 5 | 0 |
+
+So the zone's capacity may be lower, which two such runs cannot tell from noise. The commit's p99 at the peak alone was not measured, and in an overload it is twice the target of 25 ms.
+The only run of `hot_cell.toml` lost 10 cores to the hypervisor, refused requests from twice the peak on, and did not finish.
+
 ## What failed
 
 - **Short turns alone cost a fifth of the goodput.** Long turns had been the batching of a busy worker: it made 30-50 commit rounds a second with them, and 160 without. With 175 cells, a round has

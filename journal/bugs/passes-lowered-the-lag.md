@@ -9,4 +9,4 @@ Its batches then shrink too little, and its timeouts allow for too little.
 
 **Fix.** The mean takes one sample in each turn. A further pass still grants a batch if the worker has no [backlog](../short-turns.md), but its tasks now yield.
 
-**Test.** `further_passes_of_a_turn_do_not_lower_its_lag`.
+**Test.** `further_passes_of_a_turn_do_not_lower_its_lag` fails without the fix.
