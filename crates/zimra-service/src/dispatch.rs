@@ -111,7 +111,7 @@ impl Service {
     ) -> Result<Response, Error> {
         let response = self.dispatch_request(request, terminal).await?;
         if let Some(cell) = standby::find_written_cell(self, request, &response) {
-            standby::wait_for_standby(self, cell).await;
+            standby::wait_for_standby(self, cell).await?;
         }
         Ok(response)
     }
@@ -169,11 +169,9 @@ impl Service {
             CellCall::Moderation(call) => Box::pin(moderation::handle_cell_call(self, cell, call))
                 .await
                 .map(CellReply::Moderation),
-            CellCall::SyncStandby => self
-                .host
-                .sync_standby(cell, standby::STANDBY_TIMEOUT)
-                .await
-                .map(|()| CellReply::StandbySynced),
+            CellCall::SyncStandby => {
+                standby::sync_standby(self, cell).await.map(|()| CellReply::StandbySynced)
+            }
             CellCall::ArchiveDueRecords => {
                 archive::archive_due_records(self, cell).await.map(|()| CellReply::Archived)
             }

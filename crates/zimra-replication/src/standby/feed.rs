@@ -105,6 +105,11 @@ impl Feed {
             && matches!(self.state, CopyState::Unknown | CopyState::Following(_))
     }
 
+    /// Returns whether the candidate is silent. One that only declines replicas still syncs its copy.
+    pub(super) fn is_overdue(&self) -> bool {
+        self.request.as_ref().is_some_and(|it| it.is_overdue)
+    }
+
     pub(super) fn needs_checkpoint(&self) -> bool {
         self.role == FeedRole::Primary
             && self.state == CopyState::Missing

@@ -18,6 +18,8 @@ use crate::message::CheckpointHeader;
 
 /// The size at which committed entries stop waiting for the end of the interval.
 const FULL_BATCH_BYTES: u64 = 256 << 10;
+/// An awaited batch also goes to the successors of this many candidates that have yet to answer.
+const MAX_SKIPPED_CANDIDATES: usize = 3;
 
 /// The leader's state, as far as shipping needs it.
 pub(crate) struct ShippingSource<'a, M> {
@@ -80,7 +82,7 @@ impl Shipper {
             || !feeds
                 .clone()
                 .any(|it| matches!(it.state, CopyState::Following(end) if end >= index))
-                && feeds.any(|it| it.takes_entries() && it.failed_at.is_none())
+                && feeds.any(|it| it.takes_entries() && !it.is_overdue())
     }
 
     pub(crate) fn handle_receipt<M: StateMachine>(
@@ -153,13 +155,14 @@ impl Shipper {
         self.feeds.iter_mut().for_each(|feed| feed.is_due = true);
     }
 
-    /// Feeds the candidates of each tenure up to the first that has not failed.
+    /// Feeds the candidates of each tenure up to the first that has not failed. Once a reply waits, a
+    /// candidate that has not answered in this lease does not delay the next, which may have replaced it.
     fn select_feeds(&mut self, now: MonotonicTime, policy: &StandbyPolicy) {
         let mut selected = Vec::<Feed>::with_capacity(1);
         let mut is_settled = false;
         for (tenure_index, candidates) in self.candidates.iter().enumerate() {
             let (first_index, mut role) = (selected.len(), FeedRole::Primary);
-            for &satellite in candidates {
+            for (rank, &satellite) in candidates.iter().enumerate() {
                 let index = selected.iter().position(|it| it.satellite == satellite);
                 let index = index.unwrap_or_else(|| {
                     let index = self.feeds.iter().position(|it| it.satellite == satellite);
@@ -168,6 +171,12 @@ impl Shipper {
                     selected.len() - 1
                 });
                 let feed = &selected[index];
+                let is_awaited =
+                    tenure_index == 0 && self.awaited_index > 0 && rank < MAX_SKIPPED_CANDIDATES;
+                if is_awaited && feed.state == CopyState::Unknown && feed.failed_at.is_none() {
+                    role = FeedRole::Fallback;
+                    continue;
+                }
                 if feed.failed_at.is_none() {
                     if feed.confirmed_at.is_some_and(|time| now - time < policy.get_stale_age()) {
                         is_settled |= tenure_index == 0;
@@ -216,4 +225,23 @@ fn advance_feed<M: StateMachine>(
         context.shipping_pacer.consume(context.now, size_bytes);
     }
     feed.get_receipt_deadline().map(|deadline| context.heartbeat_grid.round_up(deadline))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn standby_that_declines_replicas_is_awaited() {
+        let (now, satellite) = (MonotonicTime(0), SatelliteId(1));
+        let feed =
+            Feed { failed_at: Some(now), state: CopyState::Following(4), ..Feed::new(satellite) };
+        let mut shipper = Shipper {
+            next_batch_at: Some(now),
+            candidates: [vec![satellite], Vec::new()],
+            feeds: vec![feed],
+            ..Shipper::new(now)
+        };
+        assert_eq!([4, 5].map(|index| shipper.request_sync(now, index)), [false, true]);
+    }
 }

@@ -3,7 +3,7 @@
 use std::cell::Ref;
 
 use zimra_protocol::api::{AccountRequest, Operation, Request};
-use zimra_protocol::{CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token};
+use zimra_protocol::{CellId, Error, ErrorCode, IdempotencyKey, SessionKey, Token};
 use zimra_social::CellState;
 use zimra_social::accounts::{AccountLimit, TokenHash};
 
@@ -48,19 +48,18 @@ pub(crate) fn check_session(
     account.check_session(session.number, token_hash)
 }
 
-/// Returns the session `session_id` if `request` has its revocation token: the token with the
+/// Returns the session of `request` if that has its revocation token: the token with the
 /// secret replaced by its hash. A device that has signed out keeps only that, until it is revoked.
 pub(super) fn authenticate_revocation_token(
     service: &Service,
     request: &Request,
-    session_id: SessionId,
 ) -> Result<Option<SessionKey>, Error> {
     let token = require_token(request)?;
     let session = decrypt_session(service, token)?;
     let state = service.host.read_cell(session.account.cell)?;
     let is_valid = (state.accounts.get(session.account.index))
         .is_some_and(|account| account.has_revocation_token(session.number, &token.hash_secret()));
-    Ok((is_valid && token.session_id == session_id).then_some(session))
+    Ok(is_valid.then_some(session))
 }
 
 /// Returns the session of `request`, and the state of its home cell, which this worker must hold.

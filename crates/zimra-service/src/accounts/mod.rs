@@ -42,7 +42,7 @@ pub(crate) use rate_limiter::RateLimiter;
 pub(crate) use recovery_codes::issue_code;
 use recovery_codes::{CheckCode, CodeCreation, CommitRecovery, GetRecoveredHash};
 pub(crate) use sessions::list_sessions;
-use sessions::{CommitSignIn, SessionRevocation, SignInSource};
+use sessions::{CommitSignIn, SignInSource};
 pub(crate) use settings::build_settings;
 use sign_up_limit::{CountSignUp, SignUpBuckets};
 pub(crate) use unfinished_sign_ups::finish_sign_ups;
@@ -172,14 +172,7 @@ pub(crate) async fn handle_request(
             sessions::list_sessions(service, admit_session()?).map(Response::Sessions)
         }
         &AccountRequest::RevokeSession { session_id } => {
-            if let Some(session) =
-                authentication::authenticate_revocation_token(service, request, session_id)?
-            {
-                let revocation = service
-                    .propose_command(session.account.cell, sessions::build_revocation(session));
-                return revocation.await.map(|()| Response::Done);
-            }
-            execute_write::<SessionRevocation>(service, request, session_id).await
+            sessions::revoke_session(service, request, session_id).await
         }
         AccountRequest::GetProfile { account_id } => {
             let caller = admit_session()?.account;

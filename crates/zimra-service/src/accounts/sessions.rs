@@ -6,7 +6,7 @@
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use zimra_orbit::{Location, LocationError};
-use zimra_protocol::api::{Credentials, Password, Response, SessionInfo};
+use zimra_protocol::api::{Credentials, Password, Request, Response, SessionInfo};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::{
     AccountKey, CellId, Error, ErrorCode, IdempotencyKey, SessionId, SessionKey, Token,
@@ -18,13 +18,14 @@ use zimra_social::accounts::{
 use zimra_social::streams::{ResultKind, ResultQuery};
 use zimra_social::{Command, TypedRequest};
 
+use super::authentication::authenticate_revocation_token;
 use super::passwords::{create_check, hash_password, normalize_new_password, verify_password};
 use super::sign_up_limit::admit_sign_up;
 use super::unfinished_sign_ups::{claim_account, claim_if_unfinished};
 use super::{GetPasswordHash, take_account_token};
 use crate::service::require_output;
 use crate::validation::{create_field_error, normalize_handle};
-use crate::writes::{Caller, WriteId, WriteOperation};
+use crate::writes::{Caller, WriteId, WriteOperation, execute_write, is_stored_for_closed_session};
 use crate::{CallOptions, Service};
 
 /// Asks an account's home cell to open a session, once for each `key`.
@@ -238,12 +239,35 @@ pub(crate) fn list_sessions(
     Ok(descriptions.collect())
 }
 
-pub(super) fn build_revocation(session: SessionKey) -> RevokeSession {
+/// Revokes `session_id`. A sign-out revokes its own token, so only its stored result identifies a repeat.
+pub(super) async fn revoke_session(
+    service: &Service,
+    request: &Request,
+    session_id: SessionId,
+) -> Result<Response, Error> {
+    if request.token.is_some_and(|token| token.session_id == session_id) {
+        let caller = Caller::from_request(service, request)?;
+        let id = WriteId::from_request(caller);
+        if let Some(session) = authenticate_revocation_token(service, request)? {
+            caller.key.map(IdempotencyKey::validate).transpose()?;
+            return service
+                .propose_write(&id, build_revocation(session))
+                .await
+                .map(|_| Response::Done);
+        }
+        if is_stored_for_closed_session(caller, &id).await {
+            return Ok(Response::Done);
+        }
+    }
+    execute_write::<SessionRevocation>(service, request, session_id).await
+}
+
+fn build_revocation(session: SessionKey) -> RevokeSession {
     RevokeSession { index: session.account.index, session_number: session.number }
 }
 
 /// Session numbers are never reused, so a repeat at any age changes nothing.
-pub(super) struct SessionRevocation(SessionKey);
+struct SessionRevocation(SessionKey);
 
 impl<'a> WriteOperation<'a> for SessionRevocation {
     type Input = SessionId;

@@ -99,9 +99,9 @@ async fn perform_act(
             accounts::suspend_account(service, account, kind == ActKind::Suspend, key).await?
         }
         (ActKind::IssueRecoveryCode, Target::Account(account)) => {
-            return accounts::issue_code(service, account, key)
-                .await
-                .map(ModerationResponse::RecoveryCode);
+            let code = accounts::issue_code(service, account, key).await?;
+            crate::standby::wait_for_standby(service, cell).await?;
+            return Ok(ModerationResponse::RecoveryCode(code));
         }
         (ActKind::Export, Target::Account(account)) => {
             let page = service.call_cell(cell, ExportAccount(account.index, export_cursor)).await;
@@ -137,7 +137,7 @@ async fn perform_act(
         }
     }
     if matches!(kind, ActKind::Suspend | ActKind::Delete) {
-        crate::standby::wait_for_standby(service, cell).await;
+        crate::standby::wait_for_standby(service, cell).await?;
     }
     Ok(ModerationResponse::Done)
 }

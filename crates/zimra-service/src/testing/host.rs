@@ -93,7 +93,14 @@ impl Host for TestHost {
         state.ok_or(ErrorCode::NotHolder.into())
     }
 
-    fn sync_standby(&self, _: CellId, _: Duration) -> LocalBoxFuture<'static, Result<(), Error>> {
+    fn sync_standby(
+        &self,
+        cell: CellId,
+        _: Duration,
+    ) -> LocalBoxFuture<'static, Result<(), Error>> {
+        if self.world.stalled_standby_cell.get() == Some(cell) {
+            return pending().boxed_local();
+        }
         Box::pin(async { Ok(()) })
     }
 

@@ -277,6 +277,11 @@ impl TestCluster {
         self.world.queue_delay.set(queue_delay);
     }
 
+    /// Makes `cell` commit writes, but never answer `SyncStandby`. `None` ends that.
+    pub(crate) fn stall_standby_sync(&self, cell: Option<CellId>) {
+        self.world.stalled_standby_cell.set(cell);
+    }
+
     /// Admits no further work of the `Background` class.
     pub(crate) fn stall_background_work(&self) {
         self.world.is_background_work_stalled.set(true);

@@ -95,6 +95,8 @@ pub(super) struct World {
     /// Whether each cell keeps the rules of version 0.4.0.
     pub(super) has_old_rules: Cell<bool>,
     pub(super) is_background_work_stalled: Cell<bool>,
+    /// A cell that never answers `SyncStandby`, as one that is lost after a commit.
+    pub(super) stalled_standby_cell: Cell<Option<CellId>>,
     /// What every worker measures. Unless it is 0, they refuse prefetches.
     pub(super) queue_delay: Cell<Duration>,
     /// The probability with which a proposal is refused as `Overloaded`.
@@ -136,6 +138,7 @@ impl World {
             is_hedge_budget_empty: Cell::new(false),
             has_old_rules: Cell::default(),
             is_background_work_stalled: Cell::new(false),
+            stalled_standby_cell: Cell::default(),
             queue_delay: Cell::default(),
             refusal_probability: Cell::default(),
             wall_offset_us: Cell::default(),

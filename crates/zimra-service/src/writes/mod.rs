@@ -12,7 +12,7 @@ use zimra_protocol::api::{Operation, Request, Response};
 use zimra_protocol::{AccountKey, Error, ErrorCode, IdempotencyKey, SessionKey};
 use zimra_social::Rules;
 
-pub(crate) use closed_sessions::ProofLimits;
+pub(crate) use closed_sessions::{ProofLimits, is_stored_for_closed_session};
 pub(crate) use identity::{FenceWrite, KeyScope, NewRecord, WriteId, fence_write};
 pub(crate) use running_writes::RunningWrites;
 
@@ -31,7 +31,7 @@ pub(crate) struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     /// Returns the sender that the token of `request` names, without authenticating it.
-    fn from_request(service: &'a Service, request: &'a Request) -> Result<Self, Error> {
+    pub(crate) fn from_request(service: &'a Service, request: &'a Request) -> Result<Self, Error> {
         let SessionKey { account, number } = decrypt_session(service, require_token(request)?)?;
         let key = request.idempotency_key.as_ref();
         Ok(Self { service, request, account, session_number: number, key })

@@ -90,3 +90,26 @@ fn deletions_blocks_and_sign_outs_wait_for_the_standby_unless_it_is_down() {
         }
     }
 }
+
+/// Each lease starts without knowing that the first candidate is down.
+#[test]
+fn block_after_a_handoff_waits_for_the_replacement_of_a_stopped_standby() {
+    let cluster = &mut start_cluster_with(ClusterConfig::load_dev());
+    let [user, other] = ["ada", "rafi"].map(|it| sign_up(cluster, it, 6.5, 3.4));
+    run_for(cluster, MAX_STANDBY_LAG);
+    let standby = find_newest_copy(cluster).0;
+    cluster.add_condition(standby, Condition::Stopped, Duration::from_secs(600));
+    run_for(cluster, Duration::from_secs(20));
+    for _ in 0..3 {
+        let previous = find_cell_holder(cluster);
+        while find_cell_holder(cluster).is_none_or(|holder| Some(holder) == previous) {
+            run_for(cluster, POLL_INTERVAL);
+        }
+        let (address, group) = find_cell(cluster);
+        let status = cluster.find_core(address).unwrap().get_group_status(group).unwrap();
+        let block = PostRequest::SetBlocked { account_id: other.account_id, is_blocked: true };
+        let result = send_request(cluster, address.satellite, Some(user.token), block);
+        assert_eq!(result, Ok(Response::Done));
+        assert!(find_newest_copy(cluster).1 > status.last_position.unwrap().1);
+    }
+}

@@ -177,3 +177,21 @@ fn repeated_sign_up_of_a_throttled_source_is_not_refused_for_good() {
     let error = TestUser::open_session(&cluster, &build_sign_up("amara", PASSWORD, LAGOS)).err();
     assert_ne!(error, Some(ErrorCode::HandleTaken), "the owner was told that the handle is taken");
 }
+
+#[test]
+fn repeated_sign_out_succeeds_only_with_its_key() {
+    let cluster = TestCluster::new();
+    TestUser::sign_up(&cluster, "amara", LAGOS);
+    for has_revocation_token in [false, true] {
+        let mut device = sign_in(&cluster, PASSWORD).unwrap();
+        if has_revocation_token {
+            device.token.secret = device.token.hash_secret();
+        }
+        let sign_out = AccountRequest::RevokeSession { session_id: device.token.session_id };
+        let request = device.build_request(sign_out.clone());
+        for _ in 0..2 {
+            assert_eq!(cluster.execute_request(&request), Ok(Response::Done));
+        }
+        assert_eq!(device.execute(sign_out), Err(ErrorCode::Unauthenticated));
+    }
+}

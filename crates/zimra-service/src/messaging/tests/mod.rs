@@ -40,6 +40,7 @@ mod repeats;
 mod replicated_lists;
 mod sender_erasure;
 mod sending;
+mod standby;
 mod synchronization;
 mod unreachable;
 mod unread;
