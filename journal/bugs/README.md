@@ -258,6 +258,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A draining standby was not awaited](draining-standby-was-not-awaited.md)
 - [A deletion in a lost cell was acknowledged without its standby](lost-cell-acknowledged-a-deletion.md)
 - [With a dead standby, sign-outs failed at every handoff](sign-outs-failed-with-a-dead-standby.md)
+- [The procedure for `worker_table` omitted the operators' machines](worker-table-omitted-the-operators.md)
 - [Two orphaned new voters refused the recovery winner's checkpoint for good (L8)](orphaned-voters-refused-a-checkpoint.md)
 - [A repeated password change got 409 in a cluster that 0.4.0 had restored](password-repeat-after-an-old-restore.md)
 - [A recovery from a re-elected holder gave a lost account to another person (state13-2)](re-elected-holder-reused-ids.md)

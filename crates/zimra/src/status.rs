@@ -91,9 +91,13 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         status.satellites.iter().filter(|satellite| !satellite.is_retired).filter_map(
             |satellite| Some(format!("{}, {}", satellite.host, satellite.error.as_ref()?)),
         );
+    let mismatched_settings = (status.satellites.iter())
+        .filter(|satellite| satellite.error.is_none() && !satellite.is_retired)
+        .map(|satellite| satellite.mismatched_setting);
     let mismatches = status.satellites.iter().filter_map(|satellite| {
         let (SatelliteStatus { host, id, .. }, name) = (satellite, satellite.mismatched_setting?);
-        Some(format!("{host}, satellite {id} has another `{name}`: {}", get_mismatch_advice(name)))
+        let advice = select_mismatch_advice(name, mismatched_settings.clone());
+        Some(format!("{host}, satellite {id} has another `{name}`: {advice}"))
     });
     let describe_groups = |groups: &[GroupStatus]| groups.iter().map(describe_group).collect();
     let faults = status.faults.iter().map(|fault| {
@@ -126,6 +130,20 @@ fn describe_cluster(status: &ClusterStatus) -> Vec<String> {
         }
     }
     lines
+}
+
+/// Returns the advice for the setting `name`, given the mismatch of each satellite that has answered.
+fn select_mismatch_advice<'a>(
+    name: &str,
+    mut mismatched_settings: impl Iterator<Item = Option<&'a str>>,
+) -> String {
+    let advice = get_mismatch_advice(name);
+    match mismatched_settings.all(|setting| setting == Some(name)) {
+        true => format!(
+            "every satellite differs from this machine, so first check its own files; otherwise {advice}"
+        ),
+        false => advice.to_owned(),
+    }
 }
 
 fn describe_group(group: &GroupStatus) -> String {
@@ -190,4 +208,18 @@ fn format_row(label: &str, value: impl Display) -> String {
 pub(crate) fn format_ids(satellites: &[SatelliteId]) -> String {
     let ids: Vec<_> = satellites.iter().map(SatelliteId::to_string).collect();
     if ids.is_empty() { "none".to_owned() } else { ids.join(" ") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advice_names_this_machine_only_if_every_satellite_differs() {
+        let name = "zone_resolution";
+        for (other_setting, expected) in [(Some(name), true), (None, false)] {
+            let advice = select_mismatch_advice(name, [Some(name), other_setting].into_iter());
+            assert_eq!(advice.contains("this machine"), expected, "{advice}");
+        }
+    }
 }
