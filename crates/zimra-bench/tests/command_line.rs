@@ -185,6 +185,7 @@ fn phase_multiplies_one_kind_and_followers_find_a_refused_post() {
         warmup_s = 1
         duration_s = 4
         empty_cluster_s = 0
+        criteria.'generators.stalled_percent'.maximum = 25
         cluster.limits.account_writes = { per_second = 0.08, burst = 1 }
         load.phases = [{ at_s = 0, duration_s = 4, multipliers = { sends = 0, feed_loads = 4 } }]
         [population]

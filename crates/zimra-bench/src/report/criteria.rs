@@ -8,7 +8,7 @@ use super::metrics::Metrics;
 use crate::scenario::{Bounds, Scenario};
 
 /// Upper bounds that are pass criteria unless a scenario sets `enforce_targets = false`.
-const LATENCY_TARGETS: [(&str, f64); 18] = [
+const LATENCY_TARGETS: [(&str, f64); 17] = [
     ("local_send.handoff_penalty_ms", 15.0),
     ("far_send.handoff_penalty_ms", 15.0),
     ("feed_load.handoff_penalty_ms", 15.0),
@@ -22,12 +22,14 @@ const LATENCY_TARGETS: [(&str, f64); 18] = [
     ("history_page.p99_ms", 400.0),
     ("feed_lag.p99_ms", 2000.0),
     ("generator_lag.p99_ms", 10.0),
-    ("generators.stalled_percent", 5.0),
     ("faults.kill.owner_stall.maximum_ms", 1500.0),
     ("faults.pause.owner_stall.maximum_ms", 1500.0),
     ("faults.cutoff.owner_stall.maximum_ms", 1500.0),
     ("faults.successor_stall.maximum_ms", 1500.0),
 ];
+
+/// Stalls excuse late answers, so every scenario bounds them. Its own criterion replaces this one.
+const STALL_LIMIT: (&str, Bounds) = ("generators.stalled_percent", create_upper_bound(5.0));
 
 /// Targets for the whole peak, which a scaled run reports but cannot fail.
 const RESOURCE_TARGETS: [(&str, Bounds); 6] = [
@@ -117,7 +119,9 @@ pub(super) fn evaluate_criteria(
         "generators.stopped",
     ]
     .map(|name| evaluate(name, create_upper_bound(0.0), Failed, Failed));
-    let own = scenario.criteria.iter().map(|(name, it)| evaluate(name, *it, Failed, Failed));
+    let own = (scenario.criteria.iter().map(|(name, it)| (name.as_str(), *it)))
+        .chain(Some(STALL_LIMIT).filter(|(name, _)| !scenario.criteria.contains_key(*name)))
+        .map(|(name, it)| evaluate(name, it, Failed, Failed));
     let missing_counts = (list_required_counts(scenario, tenure_length).into_iter())
         .map(|name| evaluate(name, Bounds { minimum: Some(1.0), maximum: None }, if_slow, if_slow))
         .filter(|evaluation| evaluation.verdict != Met);
