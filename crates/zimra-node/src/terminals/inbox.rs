@@ -56,7 +56,7 @@ impl Inbox {
         self.lock_state().batches.front().map(|(received_at, _)| *received_at + BURST_DURATION)
     }
 
-    /// Removes the overdue frames, and passes their refusals to `send_frame`. A worker that takes
+    /// Removes the overdue frames, and passes their refusals and pongs to `send_frame`. A worker that takes
     /// nothing for so long has lost its leases, so the code makes its clients try other satellites.
     pub(super) fn refuse_overdue(
         &self,
@@ -79,10 +79,10 @@ impl Inbox {
                         frame: ClientFrame::Subscribe { id, .. },
                         ..
                     } => send_frame(connection, ServerFrame::StreamClosed { id, error }),
-                    Event::TerminalFrame {
-                        frame: ClientFrame::Ping | ClientFrame::Probe { .. },
-                        ..
-                    } => {}
+                    Event::TerminalFrame { connection, frame: ClientFrame::Ping, .. } => {
+                        send_frame(connection, ServerFrame::Pong)
+                    }
+                    Event::TerminalFrame { frame: ClientFrame::Probe { .. }, .. } => {}
                     event => control_events.push(event),
                 }
             }

@@ -112,7 +112,7 @@ impl Terminals {
 
     /// Returns when the oldest request that its worker has not taken is overdue.
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        list_pending_inboxes(&self.channels).filter_map(Inbox::poll_timeout).min()
+        list_pending_inboxes(&self.channels).filter_map(|(_, inbox)| inbox.poll_timeout()).min()
     }
 
     /// Passes the received events to their workers.
@@ -142,9 +142,11 @@ impl Terminals {
     }
 
     pub(crate) fn refuse_overdue(&mut self) {
-        for inbox in list_pending_inboxes(&self.channels) {
-            inbox.refuse_overdue(read_monotonic_clock(), |id, mut frame| {
-                self.endpoint.send_to_terminal(id, &mut frame)
+        for (worker, inbox) in list_pending_inboxes(&self.channels) {
+            inbox.refuse_overdue(read_monotonic_clock(), |id, frame| {
+                self.routes.route_refusal(worker, id, frame, |mut frame| {
+                    self.endpoint.send_to_terminal(id, &mut frame)
+                })
             });
         }
     }
@@ -180,8 +182,11 @@ impl Terminals {
     }
 }
 
-fn list_pending_inboxes(channels: &[Option<Channel>]) -> impl Iterator<Item = &Inbox> {
-    channels.iter().flatten().map(|channel| &*channel.inbox).filter(|inbox| inbox.is_pending())
+/// Returns each with the index of its worker.
+fn list_pending_inboxes(channels: &[Option<Channel>]) -> impl Iterator<Item = (u8, &Inbox)> {
+    let inboxes =
+        (0..=u8::MAX).zip(channels).filter_map(|(worker, it)| Some((worker, &*it.as_ref()?.inbox)));
+    inboxes.filter(|(_, inbox)| inbox.is_pending())
 }
 
 /// Each reply's cache misses overlap the encoding of the previous ones.

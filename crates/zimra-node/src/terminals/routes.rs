@@ -25,16 +25,13 @@ struct Route {
     /// Of the terminal's location.
     cell: CellId,
     unacknowledged_bytes: SharedCount,
-    /// Those that know the connection, each with the number of pings that it has yet to answer.
-    workers: Vec<(u8, u32)>,
+    /// Those that know the connection, each with the number of the last ping that it has answered.
+    workers: Vec<(u8, u64)>,
+    ping_count: u64,
+    /// Of the pongs that the terminal has got.
+    pong_count: u64,
     /// The senders of the unanswered [`ServerFrame::AcknowledgementRequest`]s, oldest first.
     acknowledgement_workers: VecDeque<u8>,
-}
-
-impl Route {
-    fn count_unanswered_pings(&self) -> Option<u32> {
-        self.workers.iter().map(|(_, ping_count)| *ping_count).max()
-    }
 }
 
 impl Routes {
@@ -53,6 +50,8 @@ impl Routes {
                         cell,
                         unacknowledged_bytes: unacknowledged_bytes.clone(),
                         workers: vec![(default_worker, 0)],
+                        ping_count: 0,
+                        pong_count: 0,
                         acknowledgement_workers: VecDeque::new(),
                     };
                     routes.insert(connection, route);
@@ -92,8 +91,8 @@ impl Routes {
                     | ClientFrame::Unsubscribe { .. }
                     | ClientFrame::AddCredit { .. }
                     | ClientFrame::ReportCursor { .. } => {
-                        for (worker, ping_count) in &mut route.workers {
-                            *ping_count += u32::from(*frame == ClientFrame::Ping);
+                        route.ping_count += u64::from(*frame == ClientFrame::Ping);
+                        for (worker, _) in &route.workers {
                             let frame = frame.clone();
                             deliver(
                                 *worker,
@@ -105,7 +104,7 @@ impl Routes {
                 };
                 let worker = worker.unwrap_or(default_worker);
                 if route.workers.iter().all(|(other, _)| *other != worker) {
-                    route.workers.push((worker, 0));
+                    route.workers.push((worker, route.ping_count));
                     let unacknowledged_bytes = route.unacknowledged_bytes.clone();
                     deliver(
                         worker,
@@ -123,8 +122,8 @@ impl Routes {
         }
     }
 
-    /// Returns whether the terminal gets this `frame` of `worker`. It gets a pong once all its workers
-    /// have sent one, so that it leaves a satellite on which one of them is blocked.
+    /// Returns whether the terminal gets this `frame` of `worker`. It gets the first pong for each ping,
+    /// because it would take the delay of a blocked worker for congestion of its link.
     pub(super) fn route_reply(
         &mut self,
         worker: u8,
@@ -133,11 +132,14 @@ impl Routes {
     ) -> bool {
         match frame {
             ServerFrame::Pong => self.routes.get_mut(&connection).is_none_or(|route| {
-                let previous_count = route.count_unanswered_pings();
-                for (_, ping_count) in route.workers.iter_mut().filter(|it| it.0 == worker) {
-                    *ping_count = ping_count.saturating_sub(1);
-                }
-                route.count_unanswered_pings() < previous_count
+                let Some((_, ping_number)) = route.workers.iter_mut().find(|it| it.0 == worker)
+                else {
+                    return false;
+                };
+                *ping_number += 1;
+                let is_first = *ping_number > route.pong_count;
+                route.pong_count += u64::from(is_first);
+                is_first
             }),
             ServerFrame::AcknowledgementRequest => {
                 if let Some(route) = self.routes.get_mut(&connection) {
@@ -146,6 +148,25 @@ impl Routes {
                 true
             }
             _ => true,
+        }
+    }
+
+    /// Calls `send_frame` with what the terminal gets for a `frame` that answers in place of the blocked
+    /// `worker`. Other workers keep a routed connection responsive, so only `SlowLink` makes it fail over.
+    pub(super) fn route_refusal(
+        &mut self,
+        worker: u8,
+        connection: ConnectionId,
+        frame: ServerFrame,
+        mut send_frame: impl FnMut(ServerFrame),
+    ) {
+        let is_routed = self.routes.contains_key(&connection);
+        if is_routed {
+            send_frame(ServerFrame::SlowLink);
+        }
+        if (is_routed || frame != ServerFrame::Pong) && self.route_reply(worker, connection, &frame)
+        {
+            send_frame(frame);
         }
     }
 }
@@ -244,14 +265,31 @@ mod tests {
     }
 
     #[test]
-    fn each_ping_gets_one_pong_after_all_workers_have_answered_it() {
+    fn each_ping_gets_only_its_first_pong() {
         let mut routes = connect_terminal();
         for _ in 0..2 {
             assert_eq!(list_workers(&mut routes, create_event(ClientFrame::Ping)), [0, 2]);
         }
         let are_sent =
-            [0, 0, 2, 2].map(|worker| routes.route_reply(worker, CONNECTION, &ServerFrame::Pong));
-        assert_eq!(are_sent, [false, false, true, true]);
+            [0, 2, 2, 0].map(|worker| routes.route_reply(worker, CONNECTION, &ServerFrame::Pong));
+        assert_eq!(are_sent, [true, false, true, false]);
+    }
+
+    #[test]
+    fn blocked_worker_causes_a_failover_and_loses_no_pong() {
+        let mut routes = connect_terminal();
+        let refuse_ping = |routes: &mut Routes, connection| {
+            let mut frames = Vec::new();
+            routes.route_refusal(2, connection, ServerFrame::Pong, |it| frames.push(it));
+            frames
+        };
+        list_workers(&mut routes, create_event(ClientFrame::Ping));
+        assert!(routes.route_reply(0, CONNECTION, &ServerFrame::Pong));
+        assert_eq!(refuse_ping(&mut routes, CONNECTION), [ServerFrame::SlowLink]);
+        list_workers(&mut routes, create_event(ClientFrame::Ping));
+        assert!(routes.route_reply(2, CONNECTION, &ServerFrame::Pong));
+        // A connection to one worker detects its silence.
+        assert!(refuse_ping(&mut routes, ConnectionId(2)).is_empty());
     }
 
     #[test]
