@@ -198,10 +198,9 @@ fn recovery_continues_from_the_newest_log_and_not_from_a_retired_replica() {
     conversation.check_history(user);
 }
 
-#[test]
-fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
-    let environment = create_three_host_cluster();
-    let [first, second, third] = start_healthy_hosts(&environment);
+/// Stops the first two of three hosts, recovers all groups on the third, and returns that.
+fn recover_on_the_last_host(environment: &Environment) -> Server {
+    let [first, second, third] = start_healthy_hosts(environment);
     // A recovered shard permits no new cell while the other hosts are down.
     User::sign_up(&third, "chidi");
     environment.expect_success("status --wait-healthy");
@@ -214,6 +213,27 @@ fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
             .expect_success(&format!("recover --directory-shard {shard} --accept-data-loss"));
     }
     environment.expect_success(&format!("recover --at {LAGOS} --accept-data-loss"));
+    third
+}
+
+#[test]
+fn recovered_directory_shard_commits_once_the_lost_hosts_return_on_empty_disks() {
+    let environment = create_three_host_cluster();
+    recover_on_the_last_host(&environment).stop(Signal::TERM);
+    let third = start_host(&environment, 3);
+    let _hosts = [1, 2].map(|number| {
+        fs::remove_dir_all(environment.get_path(&format!("host-{number}"))).unwrap();
+        start_host(&environment, number)
+    });
+    environment.expect_success("status --wait-healthy");
+    let ada = User::sign_up_with_retries(&third, "ada");
+    assert_eq!(ada.get("/v1/accounts/lookup?handle=ada")["account_id"], ada.account_id);
+}
+
+#[test]
+fn recovered_directory_shard_commits_and_survives_a_restart_on_the_last_host() {
+    let environment = create_three_host_cluster();
+    let third = recover_on_the_last_host(&environment);
     retire_silent_satellites(&environment);
     let mut ada = User::sign_up_with_retries(&third, "ada");
 
