@@ -18,7 +18,7 @@ pub struct Config {
     /// How much earlier than `election_timeout` a read lease ends, to allow for clock rate error.
     pub lease_margin: Duration,
     /// The age from which an uncommitted proposal is reported as abandoned once its lease has been
-    /// transferred. A holder abandons none.
+    /// transferred. A holder abandons only those that wait for a second host.
     pub proposal_timeout: Duration,
     /// How long a log batch may remain unsynced before the disk counts as stalled. An idle disk is
     /// probed at the same interval.

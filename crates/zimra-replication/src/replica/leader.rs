@@ -51,7 +51,7 @@ pub(super) struct Leader {
     pub(super) is_by_transfer: bool,
     pub(super) acquired_at: MonotonicTime,
     /// Whether a quorum has entries beyond `Replica::find_commit_limit`, which also rises with time.
-    is_commit_limited: bool,
+    pub(super) is_commit_limited: bool,
     /// When the leader resigns, unless it regains its quorum.
     pub(super) resign_at: Option<MonotonicTime>,
     /// Set in a fixed group, and in the term of a forced recovery.

@@ -431,6 +431,16 @@ fn on_three_hosts_no_command_is_acknowledged_before_a_second_host_has_it() {
 }
 
 #[test]
+fn expired_proposal_holds_back_no_commit_without_a_second_host() {
+    let mut cluster = start_on_two_of_three_hosts();
+    let command_count = cluster.count_commands(0);
+    [2, 3, 5].into_iter().for_each(|node| cluster.crash(node));
+    cluster.propose(0, 0).unwrap();
+    let timeout = 2 * Config::default().proposal_timeout;
+    cluster.wait_until(timeout, |it| it.count_commands(0) > command_count);
+}
+
+#[test]
 fn group_that_awaits_a_second_host_moves_to_the_only_running_one() {
     let mut cluster = start_on_two_of_three_hosts();
     [2, 3, 5].into_iter().for_each(|node| cluster.crash(node));
