@@ -21,6 +21,9 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 
 - [Where the time goes](where-the-time-goes.md)
 - [The whole peak on many machines](whole-peak.md)
+- [The whole peak with divided zones](whole-peak-with-divided-zones.md)
+- [Hot satellites with divided zones and short turns](figures-with-divided-zones.md)
+- [A generator's stalls](generator-stalls.md)
 - [Many machines](many-machines.md)
 - [Roofline of the five main operations](roofline.md)
 - [Where a busy cluster's CPU time goes](busy-cluster-profile.md)

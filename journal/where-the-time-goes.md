@@ -1,5 +1,7 @@
 # Where the time goes
 
+This is 0.6.0. [A later run](whole-peak-with-divided-zones.md) has the same table for divided zones.
+
 **The whole peak fails in its tail.** On 128 hosts, 27% of its requests failed at first, and 3.5% after the changes below, in a run that could not be checked. Both times over half of the cores
 were idle, and twenty satellites made 78-92% of the refusals.
 

@@ -1,0 +1,87 @@
+# Hot satellites with divided zones and short turns
+
+Each scenario ran three times at full length, in turn, at 02c7ba3f, on an otherwise idle virtual machine with 32 EPYC cores. No earlier version ran beside them.
+The machine's host was busy during the first round. Latencies are in ms, and counters are totals of the measurement.
+
+```sh
+target/release/zimra-bench run scenarios/NAME.toml --set empty_cluster_s=0
+```
+
+## `busiest_satellite`
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Exit code; outcome | **3; promise_broken** (figures void) | 4; criterion_failed | 4; criterion_failed |
+| Violations | **560 UnansweredWrite** | 0 | 0 |
+| Errors: warm-up | 2,663,521 | 77,650 | 63,182 |
+| Errors: measured | 183,742 | 133,890 | 123,619 |
+| Of these: overloaded; unavailable | 183,433; 309 | 133,881; 9 | 123,604; 15 |
+| Local send p50; p99; handoff p99 | 63; 2,429; 1,338 | 56.9; 1,380; 746 | 52; 1,811; 788 |
+| Feed load p99 | 1,010 | 1,052 | 1,039 |
+| Commit p99; worst satellite | 106; 115 | 57.3; 65.5 | 53.2; 61.4 |
+| Operations per core-second | 8,076 | 7,975 | 8,437 |
+| Steal | 1.39 | 0.020 | 0.010 |
+| Cores: satellites; busiest; generators | 13.9; 6.39; 4.65 | 14.2; 6.44; 4.55 | 13.4; 6.2; 4.22 |
+| Generator lag p99 | 8.27 | 2.78 | 2.52 |
+| Context switches; syncs an operation | 0.779; 0.034 | 0.842; 0.037 | 0.847; 0.037 |
+| Handoffs; elections | 3,256; 0 | 3,342; 0 | 3,251; 0 |
+| Resent calls; failed notices; remote polls; impairments | 463; 0; 81,627; 0 | 95; 0; 91,727; 0 | 4; 0; 82,220; 0 |
+| p99: in-plane pause; delivery; feed lag | 37.8; 2,357; 5,170 | 15.6; 1,412; 2,118 | 15.9; 1,732; 2,118 |
+| p99: far send over round trip; first load; history page | 2,451; 846; 681 | 1,348; 868; 615 | 1,826; 785; 525 |
+| Failed criteria | 12 | 12 | 12 |
+| Wall time, s | 426 | 336 | 317 |
+
+## `hot_zone`
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Exit code; outcome; violations | 0; passed; 0 | 0; passed; 0 | 0; passed; 0 |
+| Errors: warm-up; measured | 0; 0 | 0; 0 | 0; 0 |
+| All errors: overloaded; unavailable; outcome_unknown | 1,364,053; 0; 0 | 1,095,621; 855; 0 | 1,185,717; 0; 9 |
+| Local send p50; p99; handoff p99 | 33.3; 59.4; 97.4 | 32.3; 57.1; 68 | 34.8; 72.6; 68.8 |
+| Feed load p99 | 32.9 | 31.5 | 31.9 |
+| Commit p99; worst satellite | 49.2; 57.3 | 49.2; 65.5 | 49.2; 61.4 |
+| Operations per core-second | 18,506 | 20,340 | 19,858 |
+| Steal | 0.281 | 0.004 | 0.006 |
+| Cores: satellites; busiest; generators | 6.19; 5.11; 1.63 | 5.76; 4.99; 1.46 | 5.86; 4.98; 1.45 |
+| Generator lag p99 | 8.61 | 8.04 | 8.03 |
+| Context switches; syncs an operation | 0.321; 0.0125 | 0.357; 0.0133 | 0.356; 0.0132 |
+| Handoffs; elections | 74; 0 | 74; 0 | 74; 0 |
+| Resent calls; failed notices; remote polls; impairments | 131; 0; 122,555; 0 | 144; 0; 120,159; 0 | 83; 0; 126,248; 0 |
+
+| Phase (offered a second): goodput; errors a second; local send p99; feed load p99 | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 1x (45,721) | 45,721; 0; 59.4; 32.9 | 45,721; 0; 57.1; 31.5 | 45,721; 0; 72.6; 31.9 |
+| 2x (91,457) | 91,457; 0; 65.8; 35.2 | 91,457; 0; 61.8; 34.2 | 91,457; 0; 68.2; 36.1 |
+| 3x (137,367) | 137,367; 0; 151; 64.4 | 137,367; 0; 82.9; 42.1 | 137,367; 0; 105; 51 |
+| 4.5x (206,094) | 198,881; 5,674; 5,579; 467 | 206,089; 2.33; 315; 240 | 203,167; 2,926; 750; 662 |
+| 7x (320,153) | 224,200; 84,133; 7,242; 1,091 | 237,043; 72,302; 7,250; 1,101 | 237,043; 75,264; 7,770; 1,035 |
+
+Runs 2 and 3 both printed a goodput of 237,043 at 7x, which is unexplained.
+
+## `hot_cell`
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Exit code; failed criteria; violations | 4; 3; 0 | 4; 2; 0 | 4; 2; 0 |
+| Errors: warm-up; measured | 0; 69,678 | 0; 0 | 0; 0 |
+| All errors: overloaded; unavailable | 1,434,007; 4,887 | 853,735; 0 | 816,673; 46 |
+| Local send p50; p99; handoff p99 | 62.2; 978; 44.7 | 44.3; 143; 51.3 | 40.5; 93.3; 46.8 |
+| Feed load p99 | 1,078 | 114 | 72.8 |
+| Commit p99; worst satellite | 45.1; 45.1 | 41; 45.1 | 41; 49.2 |
+| Operations per core-second | 10,961 | 13,529 | 13,760 |
+| Steal | 1.26 | 0.013 | 0.018 |
+| Cores: satellites; busiest; generators | 5.53; 1.55; 1.67 | 4.91; 1.57; 1.41 | 4.85; 1.53; 1.38 |
+| Generator lag p99 | 3.32 | 2.5 | 2.43 |
+| Context switches; syncs an operation | 0.856; 0.0365 | 0.799; 0.034 | 0.792; 0.0339 |
+| Handoffs; elections | 2,894; 0 | 2,893; 0 | 2,895; 0 |
+| Resent calls; failed notices; remote polls; impairments | 0; 0; 29,931; 0 | 0; 0; 40,998; 0 | 0; 0; 40,205; 0 |
+
+| Phase (offered a second): goodput; errors a second; local send p99; feed load p99 | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 1x (31,078) | 31,078; 0; 43.9; 37 | 31,078; 0; 40.6; 34.3 | 31,078; 0; 39.5; 33.7 |
+| 2x (62,188) | 62,188; 0; 116; 85.1 | 62,188; 0; 76.9; 61.1 | 62,188; 0; 73.9; 57.1 |
+| 3x (93,344); local send limit 100 | 89,761; 3,481; 1,411; 959 | 93,344; 0; 156; 125 | 93,344; 0; 105; 80.6 |
+| 5x (155,505) | 85,453; 67,938; 5,456; 1,281 | 108,369; 42,566; 7,148; 1,244 | 110,070; 40,662; 7,037; 1,162 |
+
+The commit p99 of `hot_zone` and `hot_cell` includes their overload phases.
