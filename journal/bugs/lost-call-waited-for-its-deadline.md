@@ -11,4 +11,4 @@ and repeats an attempt only once it has received a later one. Calls to a worker 
 
 **Cost.** A worker that is over 220 ms behind with its input, while another worker of its satellite answers, now gets a repeat in more cases. The budget of repeats bounds that, and the simulated overloads still pass.
 
-**Test.** `answer_to_a_later_worker_call_shows_that_an_attempt_was_lost`.
+**Test.** `answer_to_a_later_worker_call_shows_a_loss_only_for_the_same_worker_and_priority`.

@@ -258,11 +258,27 @@ fn find_read_state(
         return Err(create_recount_error());
     }
     let row = inboxes.get_row(reader, conversation);
-    let find_status = build_status_finder(&state, reader.index);
+    let find_status = build_gated_status_finder(service, &state, reader.index);
     let read_state = row.map(|it| {
         zimra_social::messaging::get_read_state(&state, reader, it).with_status(find_status(it))
     });
     Ok(read_state.unwrap_or_default())
+}
+
+/// Returns a function from a row of the account `index` to its status. Clients of release 6 take any
+/// `muted_until` for a current mute, so an ended one is omitted until the upgrade is finalized.
+pub(super) fn build_gated_status_finder(
+    service: &Service,
+    state: &zimra_social::CellState,
+    index: u32,
+) -> impl Fn(&Row) -> zimra_protocol::api::RowStatus {
+    let find_status = build_status_finder(state, index);
+    let now = (service.host.get_slots().get_release() < 7).then(|| service.host.get_time().wall);
+    move |row| {
+        let mut status = find_status(row);
+        status.muted_until = now.map_or(status.muted_until, |now| status.find_mute_end(now));
+        status
+    }
 }
 
 pub(super) fn build_conversation(

@@ -20,12 +20,11 @@ use zimra_protocol::{AccountKey, ConversationKey, Cursor, CursorKind, Error, Err
 use zimra_social::CellState;
 use zimra_social::messaging::{
     DeferRecounts, IntentId, LatePreview, Preview, Progress, ReadState, Row, RowRange, SetPreview,
-    StorePreviews, Summary, build_status_finder, find_summary, get_read_state,
-    may_have_hidden_rows,
+    StorePreviews, Summary, find_summary, get_read_state, may_have_hidden_rows,
 };
 
 use super::Membership;
-use super::conversations::build_conversation;
+use super::conversations::{build_conversation, build_gated_status_finder};
 use super::intents::{resolve_own_sends, resolve_reachable_sends};
 use super::page_context::Context;
 use super::pages::{ListedPage, Page, PageQuery, read_pages};
@@ -272,7 +271,7 @@ fn select_rows(
             (RowRange::ChangedAfter(position), last_position)
         }
     };
-    let find_status = build_status_finder(&state, caller.index);
+    let find_status = build_gated_status_finder(service, &state, caller.index);
     // A page by `since` must also deliver a row that has left the list.
     let selects_all = matches!(range, RowRange::ChangedAfter(_))
         || (row_state.is_none() && !may_have_hidden_rows(&state, caller.index));

@@ -15,6 +15,23 @@ fn edit_message(
 }
 
 #[test]
+fn ended_mute_is_omitted_until_the_finalization_of_an_upgrade() {
+    let cluster = create_cluster();
+    cluster.set_release(6);
+    let (user, _, conversation_id) = create_far_pair(&cluster);
+    let (is_hidden, muted_until) = (None, Some(cluster.get_time().wall + Duration::from_secs(2)));
+    user.execute(ConversationRequest::UpdateRow { conversation_id, is_hidden, muted_until })
+        .unwrap();
+    for expected in [muted_until, None] {
+        let rows = user.list_conversations(SyncPosition::Newest, 20).items;
+        for row in [&rows[0], &user.get_conversation(conversation_id).unwrap()] {
+            assert_eq!(row.status.muted_until, expected);
+        }
+        cluster.advance_time(Duration::from_secs(3));
+    }
+}
+
+#[test]
 fn clock_that_is_ahead_ends_no_mute() {
     let cluster = create_cluster();
     let (user, _, conversation_id) = create_far_pair(&cluster);
