@@ -85,3 +85,17 @@ Runs 2 and 3 both printed a goodput of 237,043 at 7x, which is unexplained.
 | 5x (155,505) | 85,453; 67,938; 5,456; 1,281 | 108,369; 42,566; 7,148; 1,244 | 110,070; 40,662; 7,037; 1,162 |
 
 The commit p99 of `hot_zone` and `hot_cell` includes their overload phases.
+
+## Did short turns cause the errors of `busiest_satellite`?
+
+0.6.0 had 6,000 to 127,000 errors there, so these runs are no better, and may be worse. To test the newest changes, f3e6d869 and 02c7ba3f ran alternately on a noisy machine with older processors,
+with 700,000 accounts, 120,000 sessions, a warm-up of 90 s and a measurement of 45 s. The later build adds short turns, the rules for repeats and the forecast of threads. It also has LTO, which the earlier lacks.
+
+| | f3e6d869 | 02c7ba3f |
+|---|--:|--:|
+| Errors, with the warm-up | 834,427; 713,137; 20,286 | 70,658; 687,629; 2,680 |
+| Commit p99, ms | 1,180; 197; 131 | 90; 786; 74 |
+| Late writes | 3,904; 2; 0 | 0; 74; 0 |
+| Steal, cores | 2.6; 1.2; 1.1 | 2.2; 4.8; 2.5 |
+
+The ranges overlap, so neither a loss nor a gain is shown. The changes between 0.6.0 and f3e6d869 were not compared.
