@@ -99,3 +99,61 @@ with 700,000 accounts, 120,000 sessions, a warm-up of 90 s and a measurement of 
 | Steal, cores | 2.6; 1.2; 1.1 | 2.2; 4.8; 2.5 |
 
 The ranges overlap, so neither a loss nor a gain is shown. The changes between 0.6.0 and f3e6d869 were not compared.
+
+## Light fleets
+
+These runs alternated on another idle machine, and none had an error or a violation. The earlier commit counts hedges as resent calls, so that row shows no gain.
+
+### Fleet at 2% through gateways
+
+    target/release/zimra-bench run scenarios/peak.toml --scale 0.02 --duration 30 --set warmup_s=50 --set cluster.zone_resolution=3 \
+        --set load.sessions_per_terminal=4096 --set load.batch_interval_ms=6
+
+| Runs 1, 2, 3 | 90b39f36 | ded5b72a | Target |
+|---|--:|--:|--:|
+| Operations per core-second | 2,661, 2,842, 2,891 | **2,870, 3,069, 3,000** | 4,400 |
+| Local send p50 | 29.1, 27, 39.5 | 27.9, 26, 77.1 | |
+| Local send p99 | 59.5, 51.6, **245** | 53, 49.3, **420** | 60 |
+| The same around handoffs | 62.9, 54.1, 276 | 55.6, 52.5, 430 | |
+| Feed load p99 | **35.7, 30.3, 159** | **32.4, 28.8, 270** | 25 |
+| Commit p99 | 20.5, 18.4, 98.3 | 18.4, 16.4, 164 | |
+| The same, worst satellite | 30.7, 26.6, 164 | 24.6, 36.9, 328 | |
+| Steal | 0.055, 0.019, **2.72** | 0.015, 0.004, **8.0** | |
+| Satellites' cores | 18.4, 17.3, 17.0 | 17.1, 16.0, 16.3 | |
+| Generators' cores | 1.78, 1.61, 1.67 | 1.75, 1.59, 1.62 | |
+| Generator lag p99 | 5.32, 3.07, 12.7 | 5.71, 2.05, 23.3 | |
+| Context switches an operation | 3.25, 3.37, 2.77 | 3.34, 3.38, 2.01 | |
+| Syncs an operation | 0.293, 0.302, 0.260 | 0.301, 0.301, 0.198 | |
+| Handoffs | 5,561, 5,843, 5,704 | 5,740, 5,638, 5,574 | |
+| Resent calls | 16,044, 16,226, 15,862 | 0, 1, 160 | |
+| Remote polls | 11,435, 13,131, 12,846 | 12,483, 12,398, 12,628 | |
+| Failed criteria (all exit with 4) | 2, 1, 9 | 1, 1, 10 | 0 |
+
+The median rises by 5.6%, from 2,842 to 3,000. ded5b72a leads in each pair, but the ranges overlap, and the gain (158) is smaller than 90b39f36's range (230): **no gain is established, and the target is missed.**
+Round 3 had heavy and unequal steal, so its latencies compare nothing. In rounds 1 and 2 only the feed load p99 failed, and in 90b39f36's first run also `far_send.over_round_trip.p99_ms` (65.5).
+
+### peak.toml
+
+    target/release/zimra-bench run scenarios/peak.toml --duration 30 --set warmup_s=30
+
+Only two pairs ran.
+
+| Runs 1, 2 | 90b39f36 | ded5b72a | Target |
+|---|--:|--:|--:|
+| Operations per core-second | 1,784, 1,773 | 1,716, 1,837 | |
+| Local send p50 | 22.4, 22.6 | 22.7, 22.2 | |
+| Local send p99 | 50.2, 51 | 51, 49.5 | 60 |
+| The same around handoffs | 57.4, 57.3 | **56.1, 52.5** | 45 |
+| Feed load p99 | 23.5, 23.8 | 23.7, 23.2 | 25 |
+| Commit p99 | 16.4, 16.4 | 16.4, 16.4 | |
+| The same, worst satellite | 22.5, 22.5 | 22.5, 20.5 | |
+| Steal | 0.017, 0.012 | 0.041, 0.017 | |
+| Satellites' cores | 13.8, 13.9 | 14.3, 13.4 | |
+| Generators' cores | 1.43, 1.56 | 1.70, 1.45 | |
+| Generator lag p99 | 1.56, 1.50 | 1.56, 1.52 | |
+| Context switches an operation | 6.22, 6.18 | 6.13, 6.20 | |
+| Syncs an operation | 0.526, 0.524 | 0.525, 0.527 | |
+| Handoffs | 5,460, 5,468 | 5,472, 5,463 | |
+| Resent calls | 12,172, 12,187 | 1, 0 | |
+| Remote polls | 5,818, 5,662 | 5,783, 5,839 | |
+| Failed criteria (all exit with 0) | 0, 0 | 0, 0 | 0 |
