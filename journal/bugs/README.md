@@ -38,6 +38,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Archive, disks and erasure
 
+- [Small uploads used up the inodes, and the status hid refused uploads](uploads-used-up-the-inodes.md)
+- [A host did not start on a full disk](host-did-not-start-on-a-full-disk.md)
+- [Each status request visited every file](status-visited-every-file.md)
 - [The first fix of shared files still lost some, and needed the archive](file-references-raced-their-messages.md)
 - [The archive filled its disk, unnoticed, and was then unreadable](archive-filled-its-disk.md)
 - [Two leads about an archive store on a full disk](archive-on-a-full-disk.md)

@@ -451,51 +451,6 @@ def run_script(description, create_cluster, run_scenario, add_arguments=lambda p
     sys.exit(exit_code)
 
 
-def start_launcher(cluster, host, output_path):
-    """Runs `zimra up` on `host`, and appends its standard output and error to `output_path`."""
-    command = [
-        *cluster.namespace_prefixes[host],
-        cluster.binary,
-        "up",
-        "--host",
-        host,
-        "--data-dir",
-        str(cluster.directory / host),
-    ]
-    with open(output_path, "a") as output:
-        cluster.processes[host] = cluster.spawner.submit(
-            subprocess.Popen, command, stdout=output, stderr=output
-        ).result()
-
-
-def restart_host_on_full_disk(cluster, output_path, **free_capacity):
-    """Stops the first host cleanly, fills its file system, and starts it. Returns the script's exit code."""
-    host = cluster.hosts[0]
-    cluster.mount_file_system(cluster.directory / host, "size=2g,nr_inodes=100000")
-    for other_host in cluster.hosts:
-        start_launcher(cluster, other_host, output_path if other_host == host else cluster.log_path)
-    port = cluster.start_terminal()
-    cluster.wait_until_healthy()
-    writer = Writer(port, "writer").start()
-    time.sleep(4)
-    writer.stop()
-    cluster.processes[host].terminate()
-    cluster.processes[host].wait(30)
-    # On a full disk, a growing log file has used up its last block.
-    with open(output_path, "a") as output:
-        output.write("\n" * (-output_path.stat().st_size % 4096))
-    cluster.resize_file_system(cluster.directory / host, **free_capacity)
-    start_launcher(cluster, host, output_path)
-    time.sleep(12)
-    exit_code, unreachable = cluster.processes[host].poll(), cluster.get_status()["unreachable"]
-    if exit_code is None and not unreachable:
-        print("PROMISE HOLDS: `zimra up` and all its satellites run")
-        return 0
-    print("".join(line + "\n" for line in output_path.read_text().splitlines() if line.startswith("error:")), end="")
-    print(f"BUG: `zimra up` has the exit code {exit_code}, and the satellites {unreachable} are unreachable")
-    return 1
-
-
 def start_packet_filter(cluster, host_index_pairs, should_drop):
     """Routes the packets of each pair of hosts through a process that drops those that `should_drop` selects."""
     device = os.open("/dev/net/tun", os.O_RDWR)

@@ -269,7 +269,8 @@ impl Groups {
     }
 
     /// Returns whether the disk, and the log and outbox of the served `target`, take a new write.
-    pub(crate) fn has_write_capacity(&self, target: Target) -> bool {
+    /// A deletion may use the reserve of a full disk.
+    pub(crate) fn has_write_capacity(&self, target: Target, is_deletion: bool) -> bool {
         let engine = self.engine.borrow();
         let is_backlogged = |&(group, _): &_| {
             let state = engine.get_state(group).and_then(GroupState::as_cell);
@@ -278,7 +279,7 @@ impl Groups {
                     state.outbox.count_unsettled_entries() >= MAX_OUTBOX_LENGTH
                 })
         };
-        !self.is_disk_full.get()
+        (is_deletion || !self.is_disk_full.get())
             && !self.replicas.borrow().served.get(&target).is_some_and(is_backlogged)
     }
 

@@ -303,7 +303,7 @@ fn describe_process(satellite: &Satellite) -> NodeStatus {
             .map(|(thread, it)| (HistogramKey::ThreadLateness(thread), it))
             .collect(),
     };
-    add_metrics(&mut status, process::list_metrics(path).chain(satellite.list_storage_metrics()));
+    add_metrics(&mut status, process::list_metrics().chain(satellite.list_storage_metrics()));
     add_metrics(&mut status, satellite.runner_metrics.list_values());
     status
 }

@@ -25,6 +25,7 @@ mod admin;
 mod arenas;
 mod backup;
 mod clock;
+mod disk_usage;
 mod event_loop;
 mod faults;
 mod idle_meter;

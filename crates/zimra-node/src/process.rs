@@ -1,9 +1,7 @@
-//! The process's use of CPU, memory and disk.
+//! The process's use of CPU and memory.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -11,12 +9,12 @@ use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 use rustix::time::{ClockId, clock_gettime};
 use zimra_core::ThreadTimes;
-use zimra_storage::{ARCHIVE_DIRECTORY, SchedulerClock, Wal};
+use zimra_storage::{SchedulerClock, Wal};
 
 use crate::memory;
 
-/// Returns the metrics of the process and of its data `directory`, without any that is unreadable.
-pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static str, u64)> {
+/// Returns the metrics of the process, without any that is unreadable.
+pub(crate) fn list_metrics() -> impl Iterator<Item = (&'static str, u64)> {
     let cpu_time = measure_cpu_time();
     let parts = memory::measure_parts();
     let metrics = [
@@ -24,8 +22,6 @@ pub(crate) fn list_metrics(directory: &Path) -> impl Iterator<Item = (&'static s
         ("context_switches_total", count_context_switches()),
         ("host_steal_time_us_total", measure_steal_time_us()),
         ("private_memory_bytes", measure_private_memory_bytes()),
-        ("disk_used_bytes", measure_directory_bytes(directory)),
-        ("archive_disk_bytes", measure_directory_bytes(&directory.join(ARCHIVE_DIRECTORY))),
     ];
     let metrics = metrics.into_iter().filter_map(|(name, value)| Some((name, value?)));
     metrics.chain(parts.into_iter().flatten())
@@ -58,21 +54,6 @@ fn measure_private_memory_bytes() -> Option<u64> {
     let mut page_counts = statistics.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
     let (resident_count, shared_count) = (page_counts.next()??, page_counts.next()??);
     Some(resident_count.saturating_sub(shared_count) * rustix::param::page_size() as u64)
-}
-
-/// Returns the space allocated to the files below `directory`, which may change meanwhile.
-fn measure_directory_bytes(directory: &Path) -> Option<u64> {
-    const STAT_BLOCK_BYTES: u64 = 512;
-    let sizes = fs::read_dir(directory).ok()?.flatten().filter_map(|entry| {
-        let metadata = entry.metadata().ok()?;
-        if metadata.is_dir() {
-            measure_directory_bytes(&entry.path())
-        } else {
-            // A snapshot's links share their blocks.
-            Some(metadata.blocks() * STAT_BLOCK_BYTES / metadata.nlink().max(1))
-        }
-    });
-    Some(sizes.sum())
 }
 
 /// Returns the times of the calling thread, or `None` on a kernel without `CONFIG_SCHED_INFO`.

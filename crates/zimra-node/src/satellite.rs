@@ -21,6 +21,7 @@ use zimra_transport::{Credential, Network, Role};
 use crate::admin;
 use crate::backup::Backups;
 use crate::clock::Clock;
+use crate::disk_usage::DiskUsage;
 use crate::jobs::JobPools;
 use crate::lease_events::LeaseEvents;
 use crate::links::{self, Links};
@@ -76,6 +77,7 @@ pub(crate) struct Satellite {
     is_draining: AtomicBool,
     pub(crate) unsynced_records: UnsyncedRecords,
     is_disk_full: Arc<AtomicBool>,
+    disk_usage: DiskUsage,
     workers: Arc<[LazyComponent<worker::Message>]>,
     /// By worker.
     terminals: Vec<[Arc<Mailbox<terminals::Message>>; SHARD_COUNT]>,
@@ -185,6 +187,7 @@ impl Satellite {
             threads,
             unsynced_records,
             is_disk_full,
+            disk_usage: DiskUsage::default(),
             workers,
         });
         Ok((satellite, replay.records))
@@ -309,8 +312,11 @@ impl Satellite {
     /// Returns the metrics of the disk. The values of equal names are to be added.
     pub(crate) fn list_storage_metrics(&self) -> Vec<(&'static str, u64)> {
         let is_full = self.is_disk_full() || self.directory.is_space_low();
-        [vec![("full_disks", is_full.into())], self.wal.list_metrics(), self.archive.list_metrics()]
-            .concat()
+        let lacks_upload_space = !is_full && self.directory.lacks_upload_space();
+        let space =
+            vec![("full_disks", is_full.into()), ("nearly_full_disks", lacks_upload_space.into())];
+        let usage = self.disk_usage.list_metrics(self.directory.get_path());
+        [space, usage, self.wal.list_metrics(), self.archive.list_metrics()].concat()
     }
 }
 

@@ -11,11 +11,9 @@ use std::path::{Path, PathBuf};
 use zimra_protocol::{OLDEST_PEER_RELEASE, SatelliteId};
 
 use crate::error::{IoContext, is_media_error};
+use crate::free_space::{RESERVED_BYTES, UPLOAD_RESERVE_BYTES, measure_available_bytes};
 use crate::{CurrentSnapshot, FORMAT_VERSION, StorageError};
 
-/// The disk counts as full below this much free space, which is left for handing cells off, and
-/// until twice as much is free again.
-pub(crate) const RESERVED_BYTES: u64 = 128 * 1024 * 1024;
 pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 
 /// A satellite's directory, locked until the value is dropped or the process ends.
@@ -62,6 +60,11 @@ impl SatelliteDirectory {
     /// Returns whether the free space is below the reserve at this moment.
     pub fn is_space_low(&self) -> bool {
         measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < RESERVED_BYTES)
+    }
+
+    /// Returns whether the free space is below the reserve that uploads leave.
+    pub fn lacks_upload_space(&self) -> bool {
+        measure_available_bytes(&self.path).is_ok_and(|bytes| bytes < UPLOAD_RESERVE_BYTES)
     }
 
     /// Returns whether the disk is so far from counting as full that a snapshot may keep deleted files.
@@ -143,12 +146,6 @@ pub(crate) fn remove_if_present(path: &Path) -> Result<(), StorageError> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.describe_error("delete", path),
     }
-}
-
-/// Returns the free space of the file system that holds `path`.
-pub(crate) fn measure_available_bytes(path: &Path) -> Result<u64, StorageError> {
-    let statistics = rustix::fs::statvfs(path).describe_error("measure the free space of", path)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 /// Makes the creation or removal of `path` durable.

@@ -8,6 +8,7 @@
 mod archive;
 mod directory;
 mod error;
+mod free_space;
 mod log;
 mod mapped_file;
 mod media;

@@ -15,8 +15,9 @@ use std::sync::{Mutex, PoisonError};
 use zimra_protocol::api::MediaPurpose;
 use zimra_protocol::{CellId, MediaDirectory, MediaName, MediaStage, MediaStore, StoreError};
 
-use crate::directory::{RESERVED_BYTES, measure_available_bytes, remove_if_present, sync_parent};
+use crate::directory::{remove_if_present, sync_parent};
 use crate::error::{IoContext, is_media_error};
+use crate::free_space::{COPY_RESERVE_BYTES, UPLOAD_RESERVE_BYTES, measure_available_bytes};
 use crate::slots::list_names;
 use crate::verification::read_range_from_disk;
 use crate::{CurrentSnapshot, StorageError, create_directory};
@@ -25,10 +26,6 @@ const MEDIA_DIRECTORY: &str = "media";
 /// Holds each complete file until it is synced. A start deletes it.
 const TEMPORARY_DIRECTORY: &str = "temporary";
 const PARTIAL_SUFFIX: &str = ".part";
-/// Copies from other holders end where a full disk has recovered, so they never make it count as full.
-const COPY_RESERVE_BYTES: u64 = 2 * RESERVED_BYTES;
-/// Uploads end well before the log counts the disk as full.
-const UPLOAD_RESERVE_BYTES: u64 = 4 * RESERVED_BYTES;
 
 /// The `media` directory of a satellite, which its first file creates.
 pub struct MediaFiles {
@@ -119,7 +116,7 @@ impl MediaFiles {
     fn check_space(&self, reserve_bytes: u64) -> Result<(), StoreError> {
         match measure_available_bytes(&self.satellite_path)? {
             free_bytes if free_bytes < reserve_bytes => Err(StoreError::Unavailable(format!(
-                "the disk has {free_bytes} bytes free, but a file needs {reserve_bytes}"
+                "the disk has blocks and inodes for {free_bytes} bytes, but a file needs {reserve_bytes}"
             ))),
             _ => Ok(()),
         }

@@ -41,15 +41,15 @@ impl BackupArguments {
 fn print_progress(progress: BackupProgress) {
     match progress {
         BackupProgress::Capturing { pending_count } => {
-            eprintln!("waiting for the snapshots of {pending_count} satellites")
+            print_note!("waiting for the snapshots of {pending_count} satellites")
         }
-        BackupProgress::Copying { copied_bytes, total_bytes } => eprintln!(
+        BackupProgress::Copying { copied_bytes, total_bytes } => print_note!(
             "copied {} of {} ({}%)",
             format_size(copied_bytes),
             format_size(total_bytes),
             100 * copied_bytes / total_bytes.max(1)
         ),
-        BackupProgress::Retrying(cause) => eprintln!("starting again: {cause}"),
+        BackupProgress::Retrying(cause) => print_note!("starting again: {cause}"),
     }
 }
 
@@ -63,7 +63,7 @@ fn describe_backup(
 ) -> String {
     if !omitted.is_empty() {
         let ids = Vec::from_iter(omitted.iter().map(ToString::to_string)).join(", ");
-        eprintln!(
+        print_note!(
             "note: the other satellites have the data of these, which gave no snapshot: {ids}"
         );
     }

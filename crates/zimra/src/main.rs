@@ -1,5 +1,10 @@
 //! The `zimra` command line. Each subcommand has a module with its arguments and its output.
 
+#![deny(clippy::print_stderr)]
+
+#[macro_use]
+mod output;
+
 mod allocator;
 mod arguments;
 mod backup;
@@ -11,12 +16,15 @@ mod init;
 mod logging;
 mod maintenance;
 mod moderation;
+#[deny(clippy::print_stdout)]
 mod node;
 mod recovery;
 mod retirement;
 mod status;
+#[deny(clippy::print_stdout)]
 mod terminal;
 mod top;
+#[deny(clippy::print_stdout)]
 mod up;
 mod upgrade;
 
@@ -84,7 +92,7 @@ fn main() -> ExitCode {
         // A reader such as `head` has closed the standard output. Any other write has a context.
         let io_error = error.chain().next().and_then(|it| it.downcast_ref::<io::Error>());
         if io_error.is_none_or(|it| it.kind() != io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            print_note!("error: {error:#}");
         }
         ExitCode::FAILURE
     })

@@ -8,6 +8,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use zimra_protocol::SatelliteId;
 
 use crate::arguments::ClusterArguments;
+use crate::output::print_lines;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -46,7 +47,7 @@ impl Arguments {
         }
         cluster.wait_for_satellite_data()?;
         crate::huge_pages::start_thread()?;
-        zimra_node::run(&cluster.directory, satellite, || println!("ready"))
+        zimra_node::run(&cluster.directory, satellite, || print_lines(&["ready".to_owned()]))
             .with_context(|| format!("satellite {satellite}"))
     }
 }

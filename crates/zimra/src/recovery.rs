@@ -99,7 +99,7 @@ async fn recover_many(
     for (name, result) in &results {
         match result {
             Ok(()) => println!("Recovered {name}."),
-            Err(error) => eprintln!("error: cannot recover {name}: {error:#}"),
+            Err(error) => print_note!("error: cannot recover {name}: {error:#}"),
         }
     }
     let error_count = results.values().filter(|it| it.is_err()).count();

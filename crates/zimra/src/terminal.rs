@@ -14,6 +14,7 @@ use zimra_orbit::Location;
 use zimra_terminal::{Terminal, TlsFiles};
 
 use crate::arguments::{ClusterArguments, find_covered_cell};
+use crate::output::print_lines;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -97,12 +98,6 @@ impl Arguments {
         })
         .await
     }
-}
-
-/// Prints `lines` with one write, because a script may close the pipe after reading the first.
-pub(crate) fn print_lines(lines: &[String]) {
-    let text = lines.join("\n") + "\n";
-    print!("{text}");
 }
 
 /// Runs `service` until it ends, or drops it at SIGINT or SIGTERM.

@@ -126,26 +126,39 @@ pub(super) fn lock_host(cluster: &Cluster, host: usize) -> Result<File> {
 /// The listening socket, and the lock that makes this process the host's only launcher.
 pub(super) struct ControlSocket {
     locked_directory: File,
-    listener: std::os::unix::net::UnixListener,
+    /// Without a free inode, the host runs without it.
+    listener: Option<std::os::unix::net::UnixListener>,
 }
 
 impl ControlSocket {
     pub(super) fn bind(cluster: &Cluster, host: usize) -> Result<Self> {
-        let locked_directory = lock_host(cluster, host)?;
-        let path = DataDirectory::get_control_socket_path(&locked_directory);
+        let mut socket = Self { locked_directory: lock_host(cluster, host)?, listener: None };
+        match socket.create_listener() {
+            Ok(listener) => socket.listener = Some(listener),
+            Err(error) => tracing::warn!(%error, "cannot create the control socket yet"),
+        }
+        Ok(socket)
+    }
+
+    fn create_listener(&self) -> std::io::Result<std::os::unix::net::UnixListener> {
+        let path = DataDirectory::get_control_socket_path(&self.locked_directory);
         if path.exists() {
             fs::remove_file(&path)?;
         }
-        let listener = std::os::unix::net::UnixListener::bind(path)
-            .context("cannot create the control socket")?;
+        let listener = std::os::unix::net::UnixListener::bind(path)?;
         listener.set_nonblocking(true)?;
-        Ok(Self { locked_directory, listener })
+        Ok(listener)
     }
 
     /// Answers requests until the future is dropped.
-    pub(super) async fn serve(&self, handles: Handles, allows_faults: bool) {
-        let listener = self.listener.try_clone().and_then(UnixListener::from_std);
-        let listener = listener.expect("the descriptor limit has been checked");
+    pub(super) async fn serve(&mut self, handles: Handles, allows_faults: bool) {
+        let listener = loop {
+            let listener = self.listener.take().map_or_else(|| self.create_listener(), Ok);
+            match listener.and_then(UnixListener::from_std) {
+                Ok(listener) => break listener,
+                Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+            }
+        };
         let handles = Arc::new(handles);
         let mut connections = JoinSet::new();
         loop {

@@ -113,7 +113,7 @@ async fn supervise_host(
     host: usize,
     executable: PathBuf,
     slots: SlotTable,
-    socket: ControlSocket,
+    mut socket: ControlSocket,
     stop: oneshot::Receiver<()>,
 ) {
     let slots = watch::Sender::new(slots);

@@ -22,7 +22,7 @@ pub(crate) const MISSED_BATCH_GAUGE: &str = "archive_under_replicated_partitions
 /// Likewise, for a batch that fewer than two holders have stored.
 pub(crate) const STALLED_BATCH_GAUGE: &str = "archive_stalled_partitions";
 
-const FAULT_GAUGES: [FaultGauge; 8] = [
+const FAULT_GAUGES: [FaultGauge; 9] = [
     FaultGauge {
         name: "unconfirmed_archive_stores",
         description: "has not yet compared its archive shards with both other holders, or is copying",
@@ -43,6 +43,11 @@ const FAULT_GAUGES: [FaultGauge; 8] = [
         name: "full_disks",
         description: "refuses writes for lack of disk space",
         affects_archive: true,
+    },
+    FaultGauge {
+        name: "nearly_full_disks",
+        description: "refuses uploads for lack of free blocks or inodes",
+        affects_archive: false,
     },
     FaultGauge {
         name: "damaged_stores",

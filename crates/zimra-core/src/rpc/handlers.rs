@@ -79,7 +79,8 @@ impl Handlers {
         let service = self.get_service();
         match (target, call) {
             (_, HolderCall::Client { request, .. })
-                if request.operation.is_write() && !self.groups.has_write_capacity(target) =>
+                if request.operation.is_write()
+                    && !self.groups.has_write_capacity(target, request.operation.is_deletion()) =>
             {
                 self.worker.counters.overload_refusals.increment();
                 Err(Error::from(ErrorCode::Overloaded).into_shed())

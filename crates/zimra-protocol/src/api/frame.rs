@@ -149,6 +149,18 @@ impl Operation {
         }
     }
 
+    /// Returns whether the operation deletes something, and so may use the reserve of a full disk.
+    pub fn is_deletion(&self) -> bool {
+        matches!(
+            self,
+            Self::Account(
+                AccountRequest::RevokeSession { .. } | AccountRequest::DeleteAccount { .. }
+            ) | Self::Post(PostRequest::DeletePost { .. } | PostRequest::RemoveReply { .. })
+                | Self::Conversation(ConversationRequest::DeleteMessage { .. })
+                | Self::Media(MediaRequest::DeleteMedia { .. })
+        )
+    }
+
     /// Returns whether the request or its reply has a part of a file, which a slow link may carry for long.
     pub fn transfers_part(&self) -> bool {
         matches!(self, Self::Media(MediaRequest::WritePart { .. } | MediaRequest::ReadMedia { .. }))

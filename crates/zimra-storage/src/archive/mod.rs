@@ -26,8 +26,8 @@ use self::database::Database;
 use self::error::Failure;
 pub use self::loader::ArchiveLoader;
 use self::maintenance::Maintenance;
-use crate::directory::{RESERVED_BYTES, measure_available_bytes};
 use crate::error::IoContext;
+use crate::free_space::{RESERVED_BYTES, measure_available_bytes};
 use crate::{CurrentSnapshot, Snapshot, StorageError, snapshot};
 
 /// The subdirectory of a satellite's disk that holds its archive store.
@@ -245,7 +245,7 @@ impl Store {
         }
         if available_bytes < required_bytes {
             return Err(Failure::Temporary(format!(
-                "the disk has {available_bytes} bytes free, expected at least {required_bytes}"
+                "the disk has blocks and inodes for {available_bytes} bytes, expected at least {required_bytes}"
             )));
         }
         Ok(())

@@ -20,7 +20,7 @@ use super::retention::{Entry, Retention};
 use super::sync_meter::SyncMeter;
 use super::verifier::Verifier;
 use super::{WalConfig, WalEvent};
-use crate::directory::{RESERVED_BYTES, measure_available_bytes};
+use crate::free_space::{RESERVED_BYTES, measure_available_bytes};
 use crate::log::SegmentLog;
 use crate::purge_timer::{PurgeTimer, RetentionDeadline};
 use crate::snapshot::Store;

@@ -151,7 +151,7 @@ impl HostArguments {
 
 fn print_resume_note(cluster: &Cluster) {
     let path = cluster.directory.get_config_path();
-    eprintln!("note: resuming with {}, which differs from --profile", path.display());
+    print_note!("note: resuming with {}, which differs from --profile", path.display());
 }
 
 fn check_profile(cluster: &Cluster, profile: &ClusterConfig) -> Result<()> {

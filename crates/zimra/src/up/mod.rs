@@ -12,7 +12,8 @@ use zimra_orbit::Location;
 
 use self::host::HostArguments;
 use crate::demo::{self, Demo};
-use crate::terminal::{HttpArguments, print_lines, run_until_signal};
+use crate::output::print_lines;
+use crate::terminal::{HttpArguments, run_until_signal};
 
 const BASE_START_TIMEOUT: Duration = Duration::from_secs(20);
 const START_TIMEOUT_PER_SATELLITE: Duration = Duration::from_millis(50);
@@ -44,7 +45,7 @@ impl Arguments {
         if self.no_terminal {
             let launcher = Launcher::start(&cluster, host, &env::current_exe()?)?;
             wait_until_ready(&cluster, &launcher).await?;
-            println!("ready {}", describe_host(&cluster, host));
+            print_lines(&[format!("ready {}", describe_host(&cluster, host))]);
             return future::pending().await;
         }
         self.run_with_terminal(&cluster, host).await
@@ -105,12 +106,12 @@ async fn wait_until_ready(cluster: &Cluster, launcher: &Launcher) -> Result<()> 
     let satellite_count = cluster.config.constellation.get_satellite_count() as u32;
     let timeout = BASE_START_TIMEOUT + START_TIMEOUT_PER_SATELLITE * satellite_count;
     if let Err(error) = launcher.wait_until_listening(timeout).await {
-        eprintln!("warning: {error:#}; see `zimra status`");
+        print_note!("warning: {error:#}; see `zimra status`");
     } else if cluster.config.hosts.len() == 1 {
         let admin = AdminClient::new(cluster)?;
         let status = admin.wait_for_status(timeout, |status| status.is_serving()).await;
         if !status.is_serving() {
-            eprintln!("warning: the cluster is degraded after {timeout:?}; see `zimra status`");
+            print_note!("warning: the cluster is degraded after {timeout:?}; see `zimra status`");
         }
     }
     Ok(())

@@ -100,6 +100,11 @@ impl Environment {
         self.spawn_server(command)
     }
 
+    /// Starts `command` without waiting for any output.
+    pub(crate) fn spawn_silent_server(&self, mut command: Command) -> Server {
+        Server { child: command.spawn().unwrap(), url: String::new(), output: String::new() }
+    }
+
     fn spawn_server(&self, mut command: Command) -> Server {
         command.args(["--http", "127.0.0.1:0"]);
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();

@@ -12,6 +12,7 @@ mod diagnosis;
 mod divided_zones;
 mod events;
 mod faults;
+mod full_disks;
 mod handoffs;
 mod harness;
 mod http;
