@@ -17,4 +17,13 @@ The previous owner was at first among the queried satellites. It is alive and kn
 **Leftover replicas.** A replaced voter that returned asked only the two voters that it knew. If those were gone, it kept its replica, with any deleted text, until the schedule brought the cell back.
 It now asks where the group should be. Asking witnesses instead would have been less code, but their tombstones would also delete the last copy of a cell whose current voters are lost.
 
-**Left as it is.** The holder finds vacant owners by suspicion, one in 0.7 s. A tenure of 80 s outlasts even a whole plane of 72.
+## Placement
+
+The holder at first found vacant owners by suspicion, one in 0.7 s, and gave up a host after three. That was [too slow, and wrong](bugs/lost-satellites-hid-their-host.md).
+
+| Option | Result |
+|---|---|
+| Heartbeats to a window of candidates | Not built: a suspected peer gets ten a second for ten minutes. |
+| Search after the first silent voter | Not built: a lost host would make every holder open 16 connections. |
+| Give up a host after 16 silent candidates | Not built: a vacant plane has 24 satellites of each of three hosts, so all voters would move to the holder's. |
+| The callers' queries, after two silent candidates, with a sample of the host that spans all its slots | Chosen. The results are in the worker's health table, so its cells share them. |

@@ -259,7 +259,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A recovery issued lost notification numbers again](notification-numbers-reused.md)
 - [A cell on old disks overwrote its newer standby copy](old-disks-overwrote-the-standby.md)
 - [A draining standby was not awaited](draining-standby-was-not-awaited.md)
-- [During a drain, a slow host leaves a cell on one host](slow-host-left-a-cell-on-one-host.md)
+- [During a drain, a slow host left a cell on one host](slow-host-left-a-cell-on-one-host.md)
+- [Three lost satellites hid their host, and vacant slots delayed a repair](lost-satellites-hid-their-host.md)
+- [A replica with a slower disk never replaced a lost voter](slower-replica-never-voted.md)
 - [A group on the last of three hosts never committed again](group-on-the-last-host-never-committed.md)
 - [One blocked worker of a divided zone failed all reads of its gateway](blocked-worker-stopped-a-gateway.md)
 - [A deletion in a lost cell was acknowledged without its standby](lost-cell-acknowledged-a-deletion.md)

@@ -27,7 +27,7 @@ But on three or more hosts, two voters share a host only after another fault, an
 
 **Cost.** With a host down or drained, the failure of the voter on the second host delays writes until its replacement has the log, and a slow one slows them.
 
-**Open.** A cluster of two hosts is unchanged, because one fault would delay its writes. A command whose proposal has expired commits on one host, where a read can see it.
+**Open.** A cluster of two hosts is unchanged, because one fault would delay its writes. The expiry of proposals was [later replaced](slow-host-left-a-cell-on-one-host.md).
 
 **Tests.** `on_three_hosts_no_command_is_acknowledged_before_a_second_host_has_it` and `group_that_awaits_a_second_host_moves_to_the_only_running_one`.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::timing::{FAILOVER_TIMEOUT, MAX_FAILURE_TIMEOUT};
 use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable};
-use zimra_replication::Health;
+use zimra_replication::{Availability, Health};
 
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
 /// attempt. Other frames also come from one that receives nothing.
@@ -17,9 +17,24 @@ const UNRESPONSIVE_DURATION: Duration = FAILOVER_TIMEOUT.saturating_mul(2);
 const IMPAIRED_DURATION: Duration = UNRESPONSIVE_DURATION.saturating_mul(3);
 /// A satellite that sent a frame within this time is a recent peer.
 const RECENT_PEER_DURATION: Duration = Duration::from_secs(5);
+/// The time between two queries of a satellite on which a placement depends.
+const QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the result of a query counts, unless it is repeated.
+const QUERY_RETENTION: Duration = QUERY_INTERVAL.saturating_mul(3);
+
+/// The queries of all searches to one satellite.
+#[derive(Clone, Copy)]
+struct Query {
+    sent_at: MonotonicTime,
+    /// When the oldest one without a report times out.
+    expires_at: Option<MonotonicTime>,
+    /// What the last report said.
+    availability: Option<Availability>,
+}
 
 #[derive(Default)]
 struct Peer {
+    query: Option<Query>,
     last_frame_at: Option<MonotonicTime>,
     last_reply_at: Option<MonotonicTime>,
     unresponsive_until: MonotonicTime,
@@ -59,15 +74,70 @@ impl HealthTable {
         self.by_satellite.get(&satellite).is_some_and(|peer| peer.accepted_at >= Some(time))
     }
 
+    fn find_query(&self, now: MonotonicTime, satellite: SatelliteId) -> Option<Query> {
+        let query = self.by_satellite.get(&satellite)?.query?;
+        (now < query.sent_at + QUERY_RETENTION).then_some(query)
+    }
+
+    /// Returns what the recent queries of `satellite` show, if one was answered or has timed out.
+    pub(crate) fn get_availability(
+        &self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+    ) -> Option<Availability> {
+        let query = self.find_query(now, satellite)?;
+        let has_timed_out = query.expires_at.is_some_and(|time| time <= now);
+        if has_timed_out { Some(Availability::Failed) } else { query.availability }
+    }
+
+    pub(crate) fn is_query_due(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
+        self.find_query(now, satellite).is_none_or(|query| query.sent_at + QUERY_INTERVAL <= now)
+    }
+
+    /// Returns the time after `now` at which the query of `satellite` times out or must be repeated.
+    pub(crate) fn get_query_deadline(
+        &self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+    ) -> MonotonicTime {
+        let times = self
+            .find_query(now, satellite)
+            .into_iter()
+            .flat_map(|query| query.expires_at.into_iter().chain([query.sent_at + QUERY_INTERVAL]));
+        times.filter(|time| *time > now).fold(now + QUERY_INTERVAL, Ord::min)
+    }
+
+    pub(crate) fn record_query(
+        &mut self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+        timeout: Duration,
+    ) {
+        let previous = self.find_query(now, satellite);
+        self.by_satellite.entry(satellite).or_default().query = Some(Query {
+            sent_at: now,
+            expires_at: previous.and_then(|it| it.expires_at).or(Some(now + timeout)),
+            availability: previous.and_then(|it| it.availability),
+        });
+    }
+
+    /// Returns whether the report changes whether a placement would name `from`.
     pub(crate) fn record_report(
         &mut self,
         now: MonotonicTime,
         from: SatelliteId,
         is_accepting_replicas: bool,
-    ) {
+    ) -> bool {
+        let previous = self.get_availability(now, from).unwrap_or(Availability::Accepting);
+        let availability =
+            if is_accepting_replicas { Availability::Accepting } else { Availability::Declining };
         let peer = self.by_satellite.entry(from).or_default();
         peer.accepted_at = is_accepting_replicas.then_some(now);
         peer.unresponsive_until = MonotonicTime::default();
+        if let Some(query) = &mut peer.query {
+            (query.expires_at, query.availability) = (None, Some(availability));
+        }
+        availability != previous
     }
 
     /// Returns whether `satellite` has sent no frame for `duration`.

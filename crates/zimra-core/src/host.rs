@@ -226,6 +226,10 @@ impl Host for WorkerHost {
         KnownCells { replicas, recovery_counts, slot_digest: self.worker.get_slots().get_digest() }
     }
 
+    fn is_other_host_running(&self) -> bool {
+        self.groups.engine.borrow().is_other_host_running()
+    }
+
     fn get_slots(&self) -> Arc<SlotTable> {
         self.worker.get_slots()
     }

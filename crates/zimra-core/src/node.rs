@@ -619,7 +619,9 @@ impl NodeCore {
                 }
                 PeerMessage::VoterReport { target, voters, is_accepting_replicas } => {
                     let router = &mut calls.borrow_mut().router;
-                    router.peers.record_report(now, from, is_accepting_replicas);
+                    if router.peers.record_report(now, from, is_accepting_replicas) {
+                        self.leases.placer.invalidate_plans();
+                    }
                     voters
                         .into_iter()
                         .for_each(|voters| router.record_voters(target, from, voters));

@@ -20,6 +20,17 @@ pub struct Placement {
     pub learners: SmallVec<[SatelliteId; 2]>,
 }
 
+/// Whether a satellite can take a replica, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Availability {
+    /// It answers, and accepts replicas.
+    Accepting,
+    /// It is draining or impaired, but would sync a replica's entries.
+    Declining,
+    /// It is silent, or its disk is stalled.
+    Failed,
+}
+
 /// Given a group and the satellites of one of its memberships, sorts other satellites so that those
 /// most likely to have had a later replica come first. Without members, those are the satellites
 /// on which the group should be now.
@@ -149,7 +160,7 @@ pub enum Event<M: StateMachine> {
     HolderChanged { group: GroupId },
     /// A new set of voters was committed.
     MembershipChanged { group: GroupId },
-    /// `Engine::is_suspected` changed for `satellite`.
+    /// `Engine::is_suspected` changed for `satellite`, or its availability did while it is suspected.
     SuspicionChanged { satellite: SatelliteId },
     /// A candidate that no voter has refused gets no response from the voter on `satellite`.
     ElectionStalled { satellite: SatelliteId },

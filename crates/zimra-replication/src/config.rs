@@ -18,8 +18,10 @@ pub struct Config {
     /// How much earlier than `election_timeout` a read lease ends, to allow for clock rate error.
     pub lease_margin: Duration,
     /// The age from which an uncommitted proposal is reported as abandoned once its lease has been
-    /// transferred. A holder abandons only those that wait for a second host.
+    /// transferred. A holder abandons none.
     pub proposal_timeout: Duration,
+    /// How long all other hosts must be silent before a group of three or more relies on one.
+    pub host_timeout: Duration,
     /// How long a log batch may remain unsynced before the disk counts as stalled. An idle disk is
     /// probed at the same interval.
     pub disk_stall_timeout: Duration,
@@ -58,6 +60,7 @@ impl Default for Config {
             max_postponement: MAX_FAILURE_TIMEOUT - ELECTION_TIMEOUT,
             lease_margin: LEASE_MARGIN,
             proposal_timeout: FAILOVER_TIMEOUT,
+            host_timeout: Duration::from_secs(10),
             disk_stall_timeout: 10 * HEARTBEAT_INTERVAL,
             orphan_timeout: Duration::from_secs(10),
             max_replication_lag: HEARTBEAT_INTERVAL / 2,

@@ -40,6 +40,8 @@ pub(crate) struct Context<M: StateMachine> {
     pub(crate) queue_delay: Duration,
     /// The host of each satellite, by its id. Those that are not listed share one.
     pub(crate) hosts: Arc<[u16]>,
+    /// When a satellite of another host last sent a frame.
+    pub(crate) other_host_frame_at: Option<MonotonicTime>,
     pub(crate) slots: Arc<SlotTable>,
     pub(crate) arbiters: Vec<SatelliteId>,
     pub(crate) records_cell_positions: bool,
@@ -87,6 +89,7 @@ impl<M: StateMachine> Context<M> {
             is_accepting_replicas: true,
             queue_delay: Duration::ZERO,
             hosts: Arc::default(),
+            other_host_frame_at: None,
             slots: Arc::default(),
             arbiters: Vec::new(),
             records_cell_positions: false,
@@ -139,13 +142,22 @@ impl<M: StateMachine> Context<M> {
         self.now + self.random.random_range(delay..=2 * delay)
     }
 
+    pub(crate) fn count_hosts(&self, satellites: impl IntoIterator<Item = SatelliteId>) -> usize {
+        let get_host = |satellite: SatelliteId| self.hosts.get(usize::from(satellite.0));
+        let hosts: SmallVec<[_; 6]> = satellites.into_iter().map(get_host).collect();
+        (0..hosts.len()).filter(|&index| !hosts[..index].contains(&hosts[index])).count()
+    }
+
     pub(crate) fn are_hosts_distinct(
         &self,
         satellites: impl IntoIterator<Item = SatelliteId>,
     ) -> bool {
-        let get_host = |satellite: SatelliteId| self.hosts.get(usize::from(satellite.0));
-        let hosts: SmallVec<[_; 3]> = satellites.into_iter().map(get_host).collect();
-        (1..hosts.len()).all(|index| !hosts[..index].contains(&hosts[index]))
+        let mut count = 0;
+        self.count_hosts(satellites.into_iter().inspect(|_| count += 1)) == count
+    }
+
+    pub(crate) fn is_on_own_host(&self, satellite: SatelliteId) -> bool {
+        self.hosts.get(usize::from(satellite.0)) == self.hosts.get(usize::from(self.satellite.0))
     }
 
     pub(crate) fn list_satellites(&self) -> impl Iterator<Item = SatelliteId> + use<M> {

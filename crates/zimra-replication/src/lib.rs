@@ -44,8 +44,8 @@ mod tests;
 mod tombstones;
 
 pub use api::{
-    CandidateRanker, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId, ProposeError,
-    Role, WallClock, WitnessSorter,
+    Availability, CandidateRanker, Event, GroupStatus, LeaseHint, Outgoing, Placement, ProposalId,
+    ProposeError, Role, WallClock, WitnessSorter,
 };
 pub use config::Config;
 pub use confirmation::{ReadTicket, TicketProgress};

@@ -17,7 +17,7 @@ use crate::confirmation::PeerConfirmation;
 use crate::message::{Epoch, HeartbeatResponse, Message, Notice};
 use crate::outbox::Outbox;
 use crate::sync_lag::SyncLag;
-use crate::{Config, Health, ProbeAnswer};
+use crate::{Availability, Config, Health, ProbeAnswer};
 
 /// How long a suspected peer is still probed after the last group stopped using it. It exceeds the
 /// time for which the schedule names a satellite, so that suspicion does not flap.
@@ -84,7 +84,17 @@ impl Peer {
         self.is_unreachable || self.is_declining_replicas()
     }
 
-    pub(crate) fn is_declining_replicas(&self) -> bool {
+    pub(crate) fn get_availability(&self) -> Option<Availability> {
+        if self.is_unreachable || (self.is_declining_replicas() && self.is_disk_stalled()) {
+            Some(Availability::Failed)
+        } else if self.is_declining_replicas() {
+            Some(Availability::Declining)
+        } else {
+            self.response.map(|_| Availability::Accepting)
+        }
+    }
+
+    fn is_declining_replicas(&self) -> bool {
         self.remote_sync_lag.is_failure()
             || self.response.is_some_and(|last| !last.is_accepting_replicas)
     }
@@ -323,12 +333,12 @@ impl Peers {
         self.by_satellite.values_mut().for_each(|peer| peer.is_local_sync_late = is_late);
     }
 
-    /// Marks a peer as unreachable until it answers, and returns whether it became suspected.
+    /// Marks a peer as unreachable until it answers, and returns whether its availability has changed.
     pub(crate) fn mark_unreachable(&mut self, satellite: SatelliteId) -> bool {
         let peer = self.get_or_add(satellite);
-        let was_suspected = peer.is_suspected();
+        let availability = peer.get_availability();
         peer.is_unreachable = true;
-        !was_suspected
+        peer.get_availability() != availability
     }
 
     /// Queues `notice` in place of any earlier notice about `group`.

@@ -106,6 +106,9 @@ pub trait Host {
         options: CallOptions,
     ) -> LocalBoxFuture<'static, Result<WorkerReply, Error>>;
 
+    /// Returns whether a satellite of another host has lately sent this worker's replicas a frame.
+    fn is_other_host_running(&self) -> bool;
+
     /// Returns the probable holder of `cell`, avoiding satellites that recently timed out.
     fn locate_cell(&self, cell: CellId) -> SatelliteId;
 

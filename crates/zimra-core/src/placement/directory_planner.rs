@@ -13,7 +13,6 @@ use zimra_protocol::{GroupId, MonotonicTime, SatelliteId};
 use zimra_replication::Placement;
 
 use super::planner::{Placer, READINESS_POLL_INTERVAL};
-use crate::rpc::calls::send_voter_queries;
 use crate::rpc::wire::Target;
 
 /// How long a voter is suspected before it is replaced. A restart takes less, and copies nothing.
@@ -107,6 +106,7 @@ impl DirectoryPlanner<'_> {
         if kept.len() < voters.len() && kept.contains(&holder) && !targets.contains(&holder) {
             targets = [holder, targets[0], targets[1]];
         }
+        self.placer.add_second_host(&mut targets, || [voters, &self.candidates].concat());
         // A single voter would fill its placement with satellites that the search may find vacant.
         if voters.len() > 1 || self.search_count > 0 {
             let placement =
@@ -193,14 +193,8 @@ impl DirectoryPlanner<'_> {
         let useful = window.filter(|it| self.select_voters(kept, Some(**it)).contains(it));
         let queried = self.list_near_candidates().iter().chain(useful);
         let queried = Vec::from_iter(queried.copied().filter(|it| !kept.contains(it)));
-        let (sender, address) = (&*self.placer.sender, self.placer.worker.address);
-        send_voter_queries(
-            sender,
-            address,
-            Target::Directory(self.shard),
-            address.worker,
-            &queried,
-        );
+        let sender = &*self.placer.sender;
+        sender.calls.borrow_mut().send_queries(sender, Target::Directory(self.shard), &queried);
         self.search = Some(Search { started_at: now, queried });
         self.next_search_at = now + SEARCH_DURATION;
     }

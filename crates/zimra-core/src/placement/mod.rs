@@ -1,5 +1,6 @@
 //! The life of a group: its creation, the satellites of its replicas, and its leases.
 
+mod candidates;
 pub(crate) mod creation;
 mod directory_planner;
 pub(crate) mod impairment;

@@ -3,17 +3,18 @@
 //! A placement is only a goal. The engine moves towards it when that is safe, so a wrong clock or a
 //! wrong suspicion causes a needless move and nothing worse.
 
-use std::cell::LazyCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use event_listener::Event;
 use rand::Rng;
+use smallvec::SmallVec;
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::{CellId, GroupId, Priority, SatelliteId, Timestamp};
+use zimra_protocol::{CellId, GroupId, MonotonicTime, Priority, SatelliteId, Timestamp};
 use zimra_replication::Placement;
 use zimra_service::Service;
 
+use super::candidates::Candidates;
 use crate::groups::Groups;
 use crate::rpc::caller::CallSender;
 use crate::rpc::wire::PeerMessage;
@@ -153,9 +154,11 @@ impl Placer {
             planner.drain_end =
                 now.wall + (drain_end - now.monotonic) - (now.monotonic - drain_end);
             let postponed_time = self.postpone_handoff(cell, now.wall);
-            let mut plan = self.compute_plan(&planner, postponed_time.unwrap_or(now.wall));
+            let (mut plan, search_deadline) =
+                self.compute_plan(&planner, group, postponed_time.unwrap_or(now.wall));
             let mut deadline = now.monotonic
                 + postponed_time.map_or(plan.valid_until - now.wall, |_| READINESS_POLL_INTERVAL);
+            deadline = search_deadline.map_or(deadline, |it| it.min(deadline));
             if plan.placement.leader == holder && postponed_time.is_none() {
                 late_at = None;
             } else if now.monotonic < earliest_transfer && plan.placement.voters.contains(&holder) {
@@ -182,30 +185,27 @@ impl Placer {
         }
     }
 
-    /// Lists the hosts that seem lost or draining. Trying each of their satellites would take minutes.
-    fn list_unusable_hosts(&self) -> Vec<usize> {
-        let satellite = self.worker.address.satellite;
-        let mut hosts = self.groups.engine.borrow().list_suspected_hosts();
-        if self.is_usable(satellite) {
-            hosts.retain(|host| *host != self.worker.schedule.get_host(satellite));
-        } else if hosts.len() == self.worker.cluster.hosts.len() {
-            // The lease must leave, so some satellite of a suspected host has to take it.
-            hosts.clear();
+    /// Returns the plan for `time`, and when a search among the candidates may change it.
+    fn compute_plan(
+        &self,
+        planner: &Planner<'_>,
+        group: GroupId,
+        time: Timestamp,
+    ) -> (Plan, Option<MonotonicTime>) {
+        let candidates = Candidates::new(self, planner.cell, time);
+        let mut plan = planner.compute_plan(time, |satellite| candidates.is_usable(satellite));
+        let Placement { leader, voters, learners } = &mut plan.placement;
+        let staged = learners.iter().filter(|it| !planner.initial_voters.contains(it));
+        let selected = SmallVec::<[_; 6]>::from_iter(voters.iter().chain(staged).copied());
+        let search_deadline = candidates.query_alternatives(&selected);
+        if *leader != voters[2] {
+            self.add_second_host(voters, || {
+                let present = self.groups.get_status(group).map(|it| it.voters).unwrap_or_default();
+                [present, planner.schedule.list_cell_candidates(planner.cell, time)].concat()
+            });
         }
-        hosts
-    }
-
-    /// Plans without the satellites of an unusable host. Its scheduled voters are still tried, and
-    /// an answer from one ends the suspicion.
-    fn compute_plan(&self, planner: &Planner<'_>, time: Timestamp) -> Plan {
-        let Planner { schedule, cell, .. } = *planner;
-        let lost_hosts = self.list_unusable_hosts();
-        let scheduled_voters = LazyCell::new(|| schedule.select_voters(cell, time, |_| true));
-        planner.compute_plan(time, |satellite| {
-            self.is_usable(satellite)
-                && (!lost_hosts.contains(&schedule.get_host(satellite))
-                    || scheduled_voters.contains(&satellite))
-        })
+        learners.retain(|learner| !voters.contains(learner));
+        (plan, search_deadline)
     }
 
     /// Returns the last instant of this satellite's tenure if that has ended, but the lease should

@@ -40,6 +40,9 @@ impl<M: StateMachine> Engine<M> {
         if let Some(peer) = self.context.peers.get_mut(from) {
             peer.last_frame_at = self.context.now;
         }
+        if !self.context.is_on_own_host(from) {
+            self.context.other_host_frame_at = Some(self.context.now);
+        }
         let mut report = None;
         process_in_batches(self, &mut messages, Self::prefetch_messages, |engine, message| {
             match message {
@@ -134,11 +137,12 @@ impl<M: StateMachine> Engine<M> {
         if response.incarnation != context.outbox.get_incarnation() {
             return;
         }
-        let was_suspected = peer.is_suspected();
+        let (was_suspected, availability) = (peer.is_suspected(), peer.get_availability());
         let synced_number = context.disk.get_synced_number();
         let has_recovered =
             peer.handle_response(&context.config, context.now, response, synced_number);
-        let has_suspicion_changed = peer.is_suspected() != was_suspected;
+        let has_suspicion_changed =
+            (was_suspected || peer.is_suspected()) && peer.get_availability() != availability;
         if response.disk.is_stalled() {
             context.probe_idle_disk(!was_suspected);
         }

@@ -31,12 +31,9 @@ use crate::replica::{Replica, select_arbiters};
 use crate::standby::StandbyStore;
 use crate::tombstones::{History, Tombstone};
 use crate::{
-    CandidateRanker, Config, Event, GroupStatus, Health, LeaseHint, Outgoing, Placement,
-    ProposalId, ProposeError, ReadTicket, WallClock, WitnessSorter,
+    Availability, CandidateRanker, Config, Event, GroupStatus, Health, LeaseHint, Outgoing,
+    Placement, ProposalId, ProposeError, ReadTicket, WallClock, WitnessSorter,
 };
-
-/// The number of suspected satellites that suggests the loss or drain of their host.
-const LOST_HOST_SATELLITE_COUNT: usize = 3;
 
 /// The replicas of one worker thread, each with its own state machine `M`.
 ///
@@ -248,25 +245,15 @@ impl<M: StateMachine> Engine<M> {
         self.context.peers.is_suspected(satellite) || self.context.is_retired(satellite)
     }
 
-    /// Lists the hosts on which several satellites are suspected, and none answers that it accepts
-    /// replicas.
-    pub fn list_suspected_hosts(&self) -> Vec<usize> {
-        let get_host = |satellite: SatelliteId| self.context.hosts.get(usize::from(satellite.0));
-        let peers = &self.context.peers;
-        let suspected_peers =
-            peers.iter().filter(|(id, peer)| peer.is_suspected() && !self.context.is_retired(**id));
-        let mut counts = BTreeMap::<u16, usize>::new();
-        for host in suspected_peers.filter_map(|(&satellite, _)| get_host(satellite)) {
-            *counts.entry(*host).or_default() += 1;
-        }
-        counts.retain(|host, count| {
-            *count >= LOST_HOST_SATELLITE_COUNT
-                && self.list_round_trips().all(|(satellite, _)| {
-                    get_host(satellite) != Some(host)
-                        || peers.get(satellite).is_some_and(|peer| peer.is_declining_replicas())
-                })
-        });
-        counts.into_keys().map(usize::from).collect()
+    /// Returns what the heartbeats to `satellite` show, if it has answered one or has timed out.
+    pub fn get_availability(&self, satellite: SatelliteId) -> Option<Availability> {
+        self.context.peers.get(satellite)?.get_availability()
+    }
+
+    /// Returns whether a satellite of another host has sent a frame within [`Config::host_timeout`].
+    pub fn is_other_host_running(&self) -> bool {
+        let Context { other_host_frame_at, config, now, .. } = &self.context;
+        other_host_frame_at.is_some_and(|time| *now < time + config.host_timeout)
     }
 
     /// Sets whether peers should name this satellite in placements. It replicates and votes in

@@ -12,7 +12,7 @@ use crate::membership::Voters;
 
 impl<M: StateMachine> Replica<M> {
     /// Returns the voters with the replica on `satellite` in place of an unreachable one, unless that
-    /// would put two on one host.
+    /// would leave them on fewer hosts.
     fn replace_lost_voter(
         &self,
         context: &Context<M>,
@@ -26,9 +26,8 @@ impl<M: StateMachine> Replica<M> {
         let mut voters = current.voters.clone();
         let lost_voter = voters.iter_mut().find(|it| !context.peers.is_reachable(it.satellite))?;
         *lost_voter = leader.find_progress(satellite)?.get_member()?;
-        let satellites = voters.iter().map(|voter| voter.satellite);
-        (self.may_share_host(context, leader) || context.are_hosts_distinct(satellites))
-            .then_some(voters)
+        let targets = self.list_target_satellites(leader);
+        self.keeps_hosts(context, leader, &voters, &targets).then_some(voters)
     }
 
     pub(super) fn update_interim_voter(&mut self, context: &Context<M>) {
@@ -48,7 +47,7 @@ impl<M: StateMachine> Replica<M> {
         context: &Context<M>,
         leader: &Leader,
     ) -> Option<Voters> {
-        let member = self.find_caught_up(context, leader, leader.interim_voter?)?;
+        let member = self.find_replicating(context, leader, leader.interim_voter?)?;
         self.replace_lost_voter(context, leader, member.satellite)
     }
 }

@@ -17,7 +17,7 @@ use super::{PendingProposal, Replica, RoleState};
 use crate::context::Context;
 use crate::disk::Completion;
 use crate::log::{Entry, Payload, Position, Term};
-use crate::membership::Member;
+use crate::membership::{Member, Satellites};
 use crate::message::{AppendResponse, Notice};
 use crate::peers::Peers;
 use crate::standby::Shipper;
@@ -49,9 +49,10 @@ pub(super) struct Leader {
     pub(super) term_start_index: u64,
     /// Whether the lease came by transfer, together with the previous leader's commit index.
     pub(super) is_by_transfer: bool,
+    pub(super) is_by_forced_recovery: bool,
     pub(super) acquired_at: MonotonicTime,
-    /// Whether a quorum has entries beyond `Replica::find_commit_limit`, which also rises with time.
-    pub(super) is_commit_limited: bool,
+    /// Whether a quorum has entries beyond `Replica::limit_commit_index`, which also rises with time.
+    is_commit_limited: bool,
     /// When the leader resigns, unless it regains its quorum.
     pub(super) resign_at: Option<MonotonicTime>,
     /// Set in a fixed group, and in the term of a forced recovery.
@@ -96,6 +97,7 @@ impl<M: StateMachine> Replica<M> {
             synced_index: 0,
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,
+            is_by_forced_recovery: is_forced,
             acquired_at: context.now,
             is_commit_limited: false,
             resign_at: None,
@@ -329,8 +331,7 @@ impl<M: StateMachine> Replica<M> {
             }
             leader.find_voter_progress(voter).map_or(0, |progress| progress.match_index)
         });
-        let index =
-            self.find_commit_limit(context, leader).map_or(quorum_index, |it| it.min(quorum_index));
+        let index = self.limit_commit_index(context, leader, quorum_index);
         let RoleState::Leader(leader) = &mut self.role else { return };
         leader.is_commit_limited = index < quorum_index;
         // Counting copies of an earlier term's entry is unsafe if a leader of a term in between
@@ -341,8 +342,10 @@ impl<M: StateMachine> Replica<M> {
         }
         let own_copy = (leader.synced_index >= index).then_some(self.member.satellite);
         let other_copies = leader.followers.iter().filter(|progress| progress.match_index >= index);
-        self.stored_on =
-            own_copy.into_iter().chain(other_copies.map(|it| it.satellite)).take(3).collect();
+        let mut copies = Satellites::from_iter(other_copies.map(|it| it.satellite));
+        // The receipt must show the second host.
+        copies.sort_by_key(|&satellite| context.is_on_own_host(satellite));
+        self.stored_on = own_copy.into_iter().chain(copies).take(3).collect();
         self.assert_two_copies(index);
         context.catch_up.entry_count += index - self.commit.index;
         self.clear_minority_suffix(context);
@@ -392,7 +395,8 @@ impl<M: StateMachine> Replica<M> {
             self.advance_commit(context);
         }
         let RoleState::Leader(leader) = &self.role else { return None };
-        let (resign_at, is_commit_limited) = (leader.resign_at, leader.is_commit_limited);
+        let (resign_at, host_deadline) =
+            (leader.resign_at, self.find_shared_host_deadline(context, leader));
         let successor = self.converge_to_placement(context);
         if self.write_entries(context) {
             let (group, last) = (self.group, self.log.get_last());
@@ -410,14 +414,10 @@ impl<M: StateMachine> Replica<M> {
             Some(quorum) => quorum.hedge_at,
             None => self.retransmit_uncommitted(context),
         };
-        [
-            (needs_timer || is_commit_limited).then_some(context.next_heartbeat_at),
-            resend_at,
-            resign_at,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [needs_timer.then_some(context.next_heartbeat_at), host_deadline, resend_at, resign_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Retransmits to the silent followers while a commit waits. Returns when to do so again.

@@ -279,12 +279,6 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// A leader still commits a slow proposal, which its proposer would otherwise append again. But one that
-    /// waits for a second host also holds back the membership changes that would end that wait.
-    fn may_abandon_proposals(&self) -> bool {
-        !matches!(&self.role, RoleState::Leader(leader) if !leader.is_commit_limited)
-    }
-
     /// Does the replica's pending work, and returns when it next needs to be advanced.
     pub(crate) fn advance(
         &mut self,
@@ -292,7 +286,8 @@ impl<M: StateMachine> Replica<M> {
         is_heartbeat_due: bool,
     ) -> Option<MonotonicTime> {
         let now = context.now;
-        while self.may_abandon_proposals()
+        // A leader still commits a slow proposal, which its proposer would otherwise append again.
+        while !self.is_leader()
             && let Some(proposal) = self.proposals.pop_front_if(|first| first.expires_at <= now)
         {
             context.emit(Event::ProposalAbandoned { group: self.group, proposal: proposal.id });
@@ -308,7 +303,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_orphan(context),
             self.query_silent_leader(context),
             self.request_announcement(context),
-            self.proposals.front().filter(|_| self.may_abandon_proposals()).map(|it| it.expires_at),
+            self.proposals.front().filter(|_| !self.is_leader()).map(|it| it.expires_at),
         ];
         self.schedule_checkpoint(context);
         self.assert_invariants();

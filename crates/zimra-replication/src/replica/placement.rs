@@ -3,7 +3,7 @@
 //! A step begins only when the previous membership, and an entry of the leader's own term, are
 //! committed. A voter leaves only by being replaced with a replica that has caught up, and the
 //! leader never replaces itself, so no step reduces the number of copies or delays a write.
-//! Nor does a step put two voters on one host, unless the old or the new voters are so placed.
+//! Nor does a step leave the voters on fewer hosts than both the old and the new ones have.
 //! Learners have no effect on quorums, so they need no log entries: a transfer lists them, and
 //! after a failover the next placement finds them again.
 
@@ -79,7 +79,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Returns the satellites that should have voters, beginning with the intended leader.
-    fn list_target_satellites(&self, leader: &Leader) -> SmallVec<[SatelliteId; 3]> {
+    pub(super) fn list_target_satellites(&self, leader: &Leader) -> SmallVec<[SatelliteId; 3]> {
         match &leader.placement {
             Some(placement) => {
                 let mut satellites = placement.voters;
@@ -90,9 +90,58 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    pub(super) fn may_share_host(&self, context: &Context<M>, leader: &Leader) -> bool {
-        !context.are_hosts_distinct(self.list_target_satellites(leader))
-            || !context.are_hosts_distinct(self.log.get_membership().list_satellites())
+    /// Returns the replica on `satellite` if it may replace a voter that does not count toward a quorum.
+    /// Any steady lag qualifies, because a slow voter is better than none.
+    pub(super) fn find_replicating(
+        &self,
+        context: &Context<M>,
+        leader: &Leader,
+        satellite: SatelliteId,
+    ) -> Option<Member> {
+        let progress = leader.find_progress(satellite)?;
+        progress.get_member().filter(|_| progress.is_replicating(context, self.commit.index))
+    }
+
+    /// Returns whether `voter` is unreachable, or has restarted.
+    fn is_lost(&self, context: &Context<M>, leader: &Leader, voter: Member) -> bool {
+        !context.peers.is_reachable(voter.satellite)
+            || leader
+                .find_progress(voter.satellite)
+                .is_some_and(|it| it.has_lost_replica(voter.replica))
+    }
+
+    /// Returns `voters` with the replica on `satellite` in place of the least useful one, if that is allowed.
+    fn insert_voter(
+        &self,
+        context: &Context<M>,
+        leader: &Leader,
+        voters: &Voters,
+        satellite: SatelliteId,
+    ) -> Option<Voters> {
+        let targets = self.list_target_satellites(leader);
+        let member = self.find_replicating(context, leader, satellite)?;
+        let is_caught_up = self.find_caught_up(context, leader, satellite).is_some();
+        let count_hosts = |it: &Voters| context.count_hosts(it.iter().map(|it| it.satellite));
+        // If this leader is the only voter left to replace, the intended leader displaces
+        // another target, which returns after the transfer.
+        let may_displace_target =
+            leader.placement.as_ref().is_some_and(|it| it.leader == satellite);
+        let replaceable = voters.iter().enumerate().filter(|(_, voter)| {
+            **voter != self.member && (may_displace_target || !targets.contains(&voter.satellite))
+        });
+        let steps = replaceable.filter_map(|(index, &voter)| {
+            let mut next = voters.clone();
+            next[index] = member;
+            let is_repair =
+                self.is_lost(context, leader, voter) || count_hosts(&next) > count_hosts(voters);
+            ((is_caught_up || is_repair) && self.keeps_hosts(context, leader, &next, &targets))
+                .then_some((voter, next))
+        });
+        let step = steps.min_by_key(|(voter, _)| {
+            let replica = self.find_caught_up(context, leader, voter.satellite);
+            (targets.contains(&voter.satellite), replica == Some(*voter))
+        });
+        step.map(|(_, next)| next)
     }
 
     /// Returns the next set of voters, if a change is needed and possible now.
@@ -112,35 +161,14 @@ impl<M: StateMachine> Replica<M> {
         }
 
         let mut voters = current.voters.clone();
-        let may_share_host = self.may_share_host(context, leader);
         for &satellite in &targets {
-            if voters.iter().all(|voter| voter.satellite != satellite)
-                && let Some(member) = self.find_caught_up(context, leader, satellite)
-            {
-                // If this leader is the only voter left to replace, the intended leader displaces
-                // another target, which returns after the transfer.
-                let may_displace_target =
-                    leader.placement.as_ref().is_some_and(|it| it.leader == satellite);
-                let same_host_voter = voters.iter().copied().find(|voter| {
-                    !may_share_host && !context.are_hosts_distinct([voter.satellite, satellite])
-                });
-                let replaced = voters
-                    .iter_mut()
-                    .filter(|voter| **voter != self.member)
-                    .filter(|voter| same_host_voter.is_none_or(|required| **voter == required))
-                    .filter(|voter| may_displace_target || !targets.contains(&voter.satellite))
-                    .min_by_key(|voter| {
-                        let replica = self.find_caught_up(context, leader, voter.satellite);
-                        (targets.contains(&voter.satellite), replica == Some(**voter))
-                    });
-                if let Some(replaced) = replaced {
-                    *replaced = member;
-                }
+            if voters.iter().all(|voter| voter.satellite != satellite) {
+                voters = self.insert_voter(context, leader, &voters, satellite).unwrap_or(voters);
             }
         }
         // A restarted satellite's new replica replaces its old one.
         for voter in &mut voters {
-            *voter = self.find_caught_up(context, leader, voter.satellite).unwrap_or(*voter);
+            *voter = self.find_replicating(context, leader, voter.satellite).unwrap_or(*voter);
         }
         (voters != current.voters).then_some(voters)
     }
@@ -157,7 +185,9 @@ impl<M: StateMachine> Replica<M> {
     ) -> Option<Voters> {
         let mut voters: Voters = smallvec![self.member];
         let may_share_host = !context.are_hosts_distinct(targets.iter().copied());
-        for &satellite in targets {
+        let mut candidates = SmallVec::<[_; 3]>::from_slice(targets);
+        candidates.sort_by_key(|&satellite| context.is_on_own_host(satellite));
+        for satellite in candidates {
             if voters.len() < 3
                 && satellite != self.member.satellite
                 && (may_share_host
@@ -165,11 +195,12 @@ impl<M: StateMachine> Replica<M> {
             {
                 let placeholder = (self.term > 1 && !context.peers.is_reachable(satellite))
                     .then_some(Member { satellite, replica: ReplicaId::PLACEHOLDER });
-                voters.push(self.find_caught_up(context, leader, satellite).or(placeholder)?);
+                voters.push(self.find_replicating(context, leader, satellite).or(placeholder)?);
             }
         }
         let live_voters = voters.iter().filter(|voter| voter.replica != ReplicaId::PLACEHOLDER);
-        (voters.len() == 3 && live_voters.count() >= 2).then_some(voters)
+        let is_complete = voters.len() == 3 && live_voters.count() >= 2;
+        (is_complete && self.keeps_hosts(context, leader, &voters, targets)).then_some(voters)
     }
 
     /// Returns whether neither the membership nor an existing placement names `satellite`.
@@ -179,13 +210,17 @@ impl<M: StateMachine> Replica<M> {
         }) && !self.log.get_membership().contains_satellite(satellite)
     }
 
+    /// Returns whether the follower on `satellite` is to delete its replica.
+    pub(super) fn is_retiring(&self, leader: &Leader, satellite: SatelliteId) -> bool {
+        self.is_unnamed(leader, satellite) && leader.interim_voter != Some(satellite)
+    }
+
     fn retire_unnamed_followers(&mut self, context: &mut Context<M>) {
         self.update_interim_voter(context);
         while let RoleState::Leader(leader) = &self.role
-            && let Some(index) = leader.followers.iter().position(|progress| {
-                self.is_unnamed(leader, progress.satellite)
-                    && leader.interim_voter != Some(progress.satellite)
-            })
+            && let Some(index) =
+                leader.followers.iter().position(|it| self.is_retiring(leader, it.satellite))
+            && self.may_retire_followers(context, leader)
             && let RoleState::Leader(leader) = &mut self.role
         {
             let progress = leader.followers.remove(index);

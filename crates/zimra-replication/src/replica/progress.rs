@@ -129,7 +129,11 @@ impl Progress {
     pub(super) fn may_have_lost_replica(&self, peers: &Peers, replica: ReplicaId) -> bool {
         let is_interrupted = self.epoch.is_some()
             && peers.get(self.satellite).is_some_and(|peer| !peer.has_epoch(self.epoch));
-        is_interrupted || self.replica.map_or(self.was_reset, |current| current != replica)
+        is_interrupted || self.has_lost_replica(replica)
+    }
+
+    pub(super) fn has_lost_replica(&self, replica: ReplicaId) -> bool {
+        self.replica.map_or(self.was_reset, |current| current != replica)
     }
 
     pub(super) fn has_grant(&self, peers: &Peers, now: MonotonicTime) -> bool {
@@ -158,12 +162,34 @@ impl Progress {
         context: &Context<M>,
         commit_index: u64,
     ) -> bool {
-        let Some(peer) = context.peers.get(self.satellite) else { return false };
+        context.peers.get(self.satellite).is_some_and(|peer| {
+            let max_lag = peer.get_response_timeout(&context.config);
+            peer.is_responsive(&context.config, context.now)
+                && self.has_lag_within(context, commit_index, max_lag)
+        })
+    }
+
+    /// Returns whether the replica could vote, although writes that wait for it may be slow.
+    pub(super) fn is_replicating<M: StateMachine>(
+        &self,
+        context: &Context<M>,
+        commit_index: u64,
+    ) -> bool {
+        let peer = context.peers.get(self.satellite);
+        peer.is_some_and(|peer| peer.is_reachable() && !peer.is_disk_stalled())
+            && self.has_lag_within(context, commit_index, context.config.proposal_timeout)
+    }
+
+    fn has_lag_within<M: StateMachine>(
+        &self,
+        context: &Context<M>,
+        commit_index: u64,
+        max_lag: Duration,
+    ) -> bool {
         let current_lag = self.lag_sample.map_or(Duration::ZERO, |(_, since)| context.now - since);
-        let max_lag = peer.get_response_timeout(&context.config);
+        let peer = context.peers.get(self.satellite);
         self.mode == Mode::Replicating
-            && peer.is_responsive(&context.config, context.now)
-            && peer.has_grant(context.now, self.epoch)
+            && peer.is_some_and(|peer| peer.has_grant(context.now, self.epoch))
             && (self.match_index >= commit_index || self.lag.max(current_lag) <= max_lag)
     }
 

@@ -12,6 +12,7 @@ mod probes;
 mod random;
 mod restart;
 mod retired_slots;
+mod shared_hosts;
 mod steady_state;
 mod superseded;
 mod time_limits;

@@ -405,7 +405,7 @@ fn write_of_a_holder_that_shares_its_host_is_acknowledged_by_the_other_host() {
 }
 
 /// Returns a group whose voters 0 and 1 share one of three hosts. Node 3 is on the host of voter 2.
-fn start_on_two_of_three_hosts() -> Cluster {
+pub(super) fn start_on_two_of_three_hosts() -> Cluster {
     let mut cluster = Cluster::new(6, Config::default(), 1);
     cluster.hosts = vec![0, 0, 1, 1, 0, 2];
     cluster.create_group();
@@ -428,16 +428,6 @@ fn on_three_hosts_no_command_is_acknowledged_before_a_second_host_has_it() {
         cluster.wait_until(from_ms(500), |it| it.count_commands(successor) > command_count);
         cluster.wait_for_convergence();
     }
-}
-
-#[test]
-fn expired_proposal_holds_back_no_commit_without_a_second_host() {
-    let mut cluster = start_on_two_of_three_hosts();
-    let command_count = cluster.count_commands(0);
-    [2, 3, 5].into_iter().for_each(|node| cluster.crash(node));
-    cluster.propose(0, 0).unwrap();
-    let timeout = 2 * Config::default().proposal_timeout;
-    cluster.wait_until(timeout, |it| it.count_commands(0) > command_count);
 }
 
 #[test]

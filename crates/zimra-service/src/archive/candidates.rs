@@ -77,7 +77,8 @@ pub(super) fn count_conflicts_after(
     count_conflicts(service, &holders)
 }
 
-/// Lists the replacements of the holder at `index`, the best first.
+/// Lists the replacements of the holder at `index`, the best first. The last holder on a second host stays
+/// unless only this host runs, because a slow or full one fails its probes too.
 pub(super) fn list_replacements(
     service: &Service,
     id: PartitionId,
@@ -87,6 +88,13 @@ pub(super) fn list_replacements(
     let satellites = rank_candidates(service, id, SearchScope::All).into_iter();
     let mut replacements =
         Vec::from_iter(satellites.filter(|it| !holders.contains(it)).map(|it| (it, index)));
+    if count_hosts(service, &holders) > 1 && service.host.is_other_host_running() {
+        replacements.retain(|&(satellite, index)| {
+            let mut holders = holders;
+            holders[index] = satellite;
+            count_hosts(service, &holders) > 1
+        });
+    }
     for group in replacements.chunks_mut(PREFERRED_CANDIDATE_COUNT) {
         group.sort_by_cached_key(|&it| count_conflicts_after(service, holders, it));
     }

@@ -161,6 +161,14 @@ impl Host for TestHost {
         self.send_call(call, [options.timeout; 2], move || to.satellite, handle)
     }
 
+    fn is_other_host_running(&self) -> bool {
+        let schedule = &self.world.schedule;
+        schedule.get_constellation().list_satellites().any(|satellite| {
+            schedule.get_host(satellite) != schedule.get_host(self.address.satellite)
+                && self.world.get_satellite(satellite).is_reachable.get()
+        })
+    }
+
     fn locate_cell(&self, cell: CellId) -> SatelliteId {
         locate_cell(&self.world, cell)
     }

@@ -20,6 +20,7 @@ mod random_keys;
 mod requests;
 mod restarts;
 mod rollbacks;
+mod shared_hosts;
 mod short_turns;
 mod slow_holders;
 mod standby_lag;

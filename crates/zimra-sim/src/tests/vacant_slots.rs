@@ -26,8 +26,13 @@ struct Fixture {
 impl Fixture {
     /// Starts a cluster with tenures of 10 s, and an account in its only cell.
     fn new(profile: ClusterConfig, host_count: usize) -> Self {
+        Self::with_tenure(profile, host_count, 10.0)
+    }
+
+    fn with_tenure(profile: ClusterConfig, host_count: usize, tenure_s: f64) -> Self {
         let hosts = (0..host_count).map(|index| format!("host{index}")).collect();
-        let time_scale = profile.build_schedule().unwrap().get_tenure_length().as_secs_f64() / 10.0
+        let time_scale = profile.build_schedule().unwrap().get_tenure_length().as_secs_f64()
+            / tenure_s
             * profile.time_scale;
         let mut cluster =
             start_cluster_with(ClusterConfig { hosts, worker_count: 1, time_scale, ..profile });
@@ -58,6 +63,13 @@ impl Fixture {
                 core.list_groups().into_iter().find(|it| matches!(it, GroupId::Cell { .. }))?;
             Some((address.satellite, core.get_group_status(group)?))
         }))
+    }
+
+    fn list_running_voters(&self) -> Vec<SatelliteId> {
+        let holder = self.list_replicas().into_iter().find(|(_, it)| it.role == Role::Holder);
+        let mut voters = holder.expect("the cell has no holder").1.voters;
+        voters.retain(|it| !self.vacant.contains(it));
+        voters
     }
 
     /// Checks the cell late in each of `tenure_count` tenures, and calls it from another satellite each time.
@@ -142,6 +154,36 @@ fn cell_hands_off_across_vacant_planes() {
             constellation.list_satellites().filter(move |it| constellation.get_plane(*it) == plane)
         }));
         fixture.check_tenures(100);
+    }
+}
+
+#[test]
+fn lost_satellites_of_one_host_do_not_hide_its_others() {
+    for profile in [ClusterConfig::load_dev(), ClusterConfig::load_full()] {
+        let mut fixture = Fixture::with_tenure(profile, 3, 1000.0);
+        let (schedule, time) = (fixture.cluster.schedule.clone(), fixture.cluster.get_time());
+        let mut candidates = schedule.list_cell_candidates(fixture.cell, time);
+        let host = schedule.get_host(candidates[2]);
+        candidates.retain(|it| schedule.get_host(*it) == host);
+        fixture.vacate_slots(candidates[..candidates.len() * 3 / 4].iter().take(40).copied());
+        let voters = fixture.list_running_voters();
+        assert_eq!(schedule.measure_spread(&voters).host_count, 3, "{voters:?}");
+    }
+}
+
+#[test]
+fn lost_voter_before_vacant_slots_is_replaced_within_ten_seconds() {
+    for (host_count, vacant_count) in [(1, 20), (3, 72), (5, 390)] {
+        let mut fixture = Fixture::with_tenure(ClusterConfig::load_full(), host_count, 1000.0);
+        let (schedule, time) = (fixture.cluster.schedule.clone(), fixture.cluster.get_time());
+        let candidates = schedule.list_cell_candidates(fixture.cell, time);
+        fixture.vacate_slots(candidates[3..].iter().take(vacant_count).copied());
+        fixture.cluster.add_condition(candidates[0], Condition::Stopped, FOR_EVER);
+        fixture.vacant.insert(candidates[0]);
+        run_for(&mut fixture.cluster, Duration::from_secs(10));
+        let voters = fixture.list_running_voters();
+        assert_eq!(voters.len(), 3, "before {vacant_count} vacant slots: {voters:?}");
+        assert_eq!(schedule.measure_spread(&voters).host_count, host_count.min(3), "{voters:?}");
     }
 }
 

@@ -35,7 +35,6 @@ use zimra_protocol::{
 use self::budget::ResendBudget;
 use self::channels::Channels;
 use self::router::{Guesses, Router};
-pub(crate) use self::search::send_voter_queries;
 use crate::rpc::wire::{
     Answer, Attempts, CallTraits, Caller, Holder, PeerMessage, Reply, Resolution, Route, Target,
 };
@@ -536,8 +535,7 @@ impl<T> Calls<T> {
             has_failed,
             self.budget.work_share,
         );
-        let worker = target.to_group(0).select_worker(self.worker_layout);
-        send_voter_queries(context, self.address, target, worker, &satellites);
+        self.send_queries(context, target, &satellites);
     }
 
     fn send_attempt(

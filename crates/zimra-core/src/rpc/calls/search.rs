@@ -14,10 +14,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use zimra_orbit::{NEAR_CANDIDATE_COUNT, Schedule};
 use zimra_protocol::admin::KnownVoters;
+use zimra_protocol::timing::ELECTION_TIMEOUT;
 use zimra_protocol::{MonotonicTime, Now, Priority, SatelliteId, WorkerAddress};
 
 use super::budget::MIN_WORK_SHARE;
-use super::{ATTEMPT_MARGIN, Context};
+use super::{ATTEMPT_MARGIN, Calls, Context};
 use crate::health_table::HealthTable;
 use crate::rpc::wire::{PeerMessage, Target};
 
@@ -109,16 +110,53 @@ fn list_previous_owners(schedule: &Schedule, now: Now, target: Target) -> Vec<Sa
     tenures.take(PREVIOUS_OWNER_COUNT as usize).map(|tenure| tenure.owner).collect()
 }
 
-/// Asks `worker` of each of `satellites` to report to `caller` what it knows about `target`.
-pub(crate) fn send_voter_queries(
-    context: &impl Context,
-    caller: WorkerAddress,
-    target: Target,
-    worker: u8,
-    satellites: &[SatelliteId],
-) {
-    let query = PeerMessage::VoterQuery(caller, target);
-    for &satellite in satellites {
-        context.send_message(WorkerAddress { satellite, worker }, Priority::Interactive, &query);
+impl<T> Calls<T> {
+    /// Asks each of `satellites` whether it accepts replicas, and what it knows about `target`.
+    pub(crate) fn send_queries(
+        &mut self,
+        context: &impl Context,
+        target: Target,
+        satellites: &[SatelliteId],
+    ) {
+        let (now, query) =
+            (context.get_time().monotonic, PeerMessage::VoterQuery(self.address, target));
+        let worker = target.to_group(0).select_worker(self.worker_layout);
+        let timeout = ELECTION_TIMEOUT + 4 * context.get_queue_delay();
+        for &satellite in satellites {
+            self.router.peers.record_query(now, satellite, timeout);
+            context.send_message(
+                WorkerAddress { satellite, worker },
+                Priority::Interactive,
+                &query,
+            );
+        }
+    }
+
+    /// Queries those of `satellites` that no search has asked lately. Returns when the next query times out
+    /// or is due.
+    pub(crate) fn query_availability(
+        &mut self,
+        context: &impl Context,
+        target: Target,
+        satellites: impl Iterator<Item = SatelliteId>,
+    ) -> Option<MonotonicTime> {
+        let (now, mut deadline) = (context.get_time().monotonic, None);
+        // A saturated machine opens fewer connections at once.
+        let work_share = self.budget.work_share.max(MIN_WORK_SHARE);
+        let max_count = if work_share < 1.0 {
+            (FAR_WINDOW_LENGTH as f32 * work_share) as usize
+        } else {
+            usize::MAX
+        };
+        let mut count = 0;
+        for satellite in satellites {
+            if self.router.peers.is_query_due(now, satellite) && count < max_count {
+                self.send_queries(context, target, &[satellite]);
+                count += 1;
+            }
+            let time = self.router.peers.get_query_deadline(now, satellite);
+            deadline = Some(deadline.map_or(time, |it| time.min(it)));
+        }
+        deadline
     }
 }

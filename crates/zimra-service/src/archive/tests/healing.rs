@@ -357,6 +357,30 @@ fn third_copy_moves_to_another_of_three_hosts_and_returns_with_the_lost_one() {
 }
 
 #[test]
+fn last_holder_on_a_second_host_stays_until_that_host_is_silent() {
+    let cluster = create_cluster_on_hosts(3);
+    let chat = start_chat(&cluster, &["first"]);
+    let schedule = cluster.get_access_service().schedule.clone();
+    let list_host_satellites = |holder| {
+        let satellites = chat.list_satellites().into_iter();
+        Vec::from_iter(satellites.filter(|&it| schedule.get_host(it) == schedule.get_host(holder)))
+    };
+    let [lost, failing] = [0, 1].map(|index| list_host_satellites(chat.holders[index]));
+    chat.destroy_satellites(&lost);
+    cluster.advance_time(HEALING_TIME);
+    // The cell's holder still hears one satellite of the second host, which can store nothing.
+    let running = failing.iter().find(|it| !chat.get_holders().contains(it)).unwrap();
+    chat.cut_off(&failing);
+    cluster.set_reachable(*running, true);
+    cluster.get_archive_store(*running).inject_sync_failures(u32::MAX);
+    cluster.advance_time(6 * HEALING_TIME);
+    assert_eq!(schedule.measure_spread(&chat.get_holders()).host_count, 2);
+    chat.cut_off(&failing);
+    cluster.advance_time(6 * HEALING_TIME);
+    assert_eq!(schedule.measure_spread(&chat.get_holders()).host_count, 1);
+}
+
+#[test]
 fn two_copies_on_one_of_three_hosts_trim_no_batch() {
     let cluster = create_cluster_on_hosts(3);
     let chat = start_chat(&cluster, &["first"]);
