@@ -322,6 +322,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Operator commands and status
 
+- [Commands doubted copies that were current](commands-doubted-current-copies.md)
+- [A full or hung disk stalled every backup](full-disk-stalled-backups.md)
+- [Restarts kept an interrupted backup's snapshots](restarts-kept-snapshots.md)
 - [A backlog above 4 MiB was resent in a loop](backlog-never-drained.md)
 - [`node` accepted a wrong id key, and two commands reported false errors](commands-misreported-success.md)
 - [Concurrent drains moved all copies to one host](concurrent-drains.md)

@@ -10,8 +10,8 @@ use zimra_protocol::SatelliteId;
 use zimra_protocol::admin::AdminRequest;
 
 use crate::maintenance::{POLL_INTERVAL, REQUEST_TIMEOUT};
-use crate::status::{COPY_COUNT, MISSED_BATCH_GAUGE, QUORUM_SIZE, STALLED_BATCH_GAUGE};
-use crate::{AdminClient, ArchiveShardStatus, ClusterStatus, GroupName, GroupStatus};
+use crate::status::{COPY_COUNT, QUORUM_SIZE, STALLED_BATCH_GAUGE};
+use crate::{AdminClient, ArchiveShardStatus, Cluster, ClusterStatus, GroupName, GroupStatus};
 
 impl AdminClient {
     /// Moves all cells and leases off the host with index `host`, and returns when stopping the
@@ -19,6 +19,12 @@ impl AdminClient {
     /// host restarts.
     pub async fn drain_host(&self, host: usize, timeout: Duration) -> Result<()> {
         let start = Instant::now();
+        if let Some(shard) = find_majority_shard(&self.cluster, host) {
+            bail!(
+                "the host cannot become safe to stop: the cluster has only two hosts, and this one has \
+                 two of the three copies of {shard}"
+            );
+        }
         // With fewer other hosts, a drain would move all copies of every cell to one host.
         let required_count = QUORUM_SIZE.min(self.cluster.config.hosts.len() - 1);
         let can_start = |status: &ClusterStatus| {
@@ -84,6 +90,21 @@ impl AdminClient {
     }
 }
 
+/// Names a shard that has most of its copies on `host`, if no third host exists to take one.
+fn find_majority_shard(cluster: &Cluster, host: usize) -> Option<String> {
+    let Cluster { config, schedule, .. } = cluster;
+    let has_majority = |copies: [SatelliteId; COPY_COUNT]| {
+        config.hosts.len() == QUORUM_SIZE
+            && copies.iter().filter(|it| schedule.get_host(**it) == host).count() >= QUORUM_SIZE
+    };
+    let directory_shard = (0..config.directory_shard_count)
+        .find(|shard| has_majority(schedule.get_directory_satellites(*shard)));
+    let archive_shard = (0..schedule.get_archive_shard_count())
+        .find(|shard| has_majority(schedule.get_archive_satellites(*shard)));
+    (directory_shard.map(|shard| format!("directory shard {shard}")))
+        .or(archive_shard.map(|shard| format!("archive shard {shard}")))
+}
+
 /// The state of the drain of one host.
 struct Drain<'a> {
     status: &'a ClusterStatus,
@@ -121,7 +142,13 @@ impl<'a> Drain<'a> {
     fn list_dependents(&self) -> Vec<String> {
         let groups = self.status.groups.iter().filter(|group| self.is_needed_by_group(group));
         let shards = self.status.archive_shards.iter().filter(|it| self.is_needed_by_archive(it));
-        let shard_names = shards.map(|shard| format!("archive shard {}", shard.archive_shard));
+        let shard_names = shards.map(|shard| {
+            let unconfirmed = shard.unconfirmed.iter().filter(|it| !self.drained.contains(it));
+            let causes = unconfirmed.map(|id| {
+                format!(" (satellite {id} is down or not current; retire it if it is lost)")
+            });
+            format!("archive shard {}{}", shard.archive_shard, String::from_iter(causes))
+        });
         let unknown = self.status.list_unknown_archives().map(|(_, name)| name);
         groups.map(|group| group.name.to_string()).chain(shard_names).chain(unknown).collect()
     }
@@ -145,11 +172,8 @@ impl<'a> Drain<'a> {
     }
 
     fn is_needed_by_archive(&self, shard: &ArchiveShardStatus) -> bool {
-        let may_lack_batch = self
-            .status
-            .faults
-            .iter()
-            .any(|it| [MISSED_BATCH_GAUGE, STALLED_BATCH_GAUGE].contains(&it.metric));
+        // The cell does not record which holder has a stalled batch.
+        let may_lack_batch = self.status.faults.iter().any(|it| it.metric == STALLED_BATCH_GAUGE);
         shard.holders.iter().any(|holder| self.drained.contains(holder))
             && (may_lack_batch || !self.has_remaining_quorum(&shard.holders, &shard.unconfirmed))
     }
@@ -169,22 +193,7 @@ mod tests {
     use crate::{SatelliteFault, SatelliteStatus};
 
     fn create_satellite(id: SatelliteId, is_draining: bool) -> SatelliteStatus {
-        SatelliteStatus {
-            histograms: Default::default(),
-            id,
-            plane: 0,
-            slot: 0,
-            latitude: 0.0,
-            longitude: 0.0,
-            host: String::new(),
-            pid: Some(1),
-            data_dir: None,
-            is_draining,
-            is_retired: false,
-            mismatched_setting: None,
-            error: None,
-            metrics: Default::default(),
-        }
+        SatelliteStatus { is_draining, ..SatelliteStatus::from_id(id) }
     }
 
     #[test]
@@ -207,6 +216,32 @@ mod tests {
             let drain = Drain::new(&schedule, schedule.get_host(holders[0]), &status);
             assert_eq!(drain.list_dependents().len(), status.faults.len());
         }
+    }
+
+    #[test]
+    fn batch_that_only_the_drained_host_lacks_needs_no_wait() {
+        let schedule = Schedule::new(ScheduleParameters { host_count: 3, ..Default::default() });
+        let schedule = schedule.unwrap();
+        let holders = schedule.get_archive_satellites(0);
+        let unconfirmed = vec![holders[0]];
+        let status = ClusterStatus {
+            satellites: holders.map(|id| create_satellite(id, false)).into(),
+            archive_shards: vec![ArchiveShardStatus {
+                archive_shard: 0,
+                holders,
+                unconfirmed,
+                has_batches: true,
+            }],
+            faults: vec![SatelliteFault {
+                satellite: holders[1],
+                metric: "archive_under_replicated_partitions",
+                description: "",
+            }],
+            ..Default::default()
+        };
+        let count_dependents =
+            |id| Drain::new(&schedule, schedule.get_host(id), &status).list_dependents().len();
+        assert_eq!(holders.map(count_dependents), [0, 1, 1]);
     }
 
     #[test]

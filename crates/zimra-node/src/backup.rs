@@ -7,15 +7,16 @@
 //! instant, and ordinary recovery continues from them.
 //!
 //! The expiry only frees space and deleted text: the operator uses the snapshots only if all of them
-//! existed at once.
+//! existed at once. It counts from the operator's last request, also across restarts. A process that the
+//! operator has never asked is in no cut, so it only passes a number on, and keeps no file for it.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use zimra_config::DataDirectory;
@@ -31,6 +32,8 @@ use crate::satellite::Satellite;
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const WAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A log links its segments after its current batch, so one that takes this long is stalled.
+const WAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Backups {
     media: Arc<MediaFiles>,
@@ -40,6 +43,8 @@ pub(crate) struct Backups {
     backup_number: AtomicU64,
     /// What frames carry, or 0. It is set before the snapshot is current.
     frame_number: AtomicU64,
+    /// Whether an operator has asked this process, as each backup does before its cut.
+    is_known_to_operator: AtomicBool,
     /// The time of the operator's last request. Each change of the numbers holds this lock.
     last_use: Mutex<Instant>,
 }
@@ -54,6 +59,7 @@ impl Backups {
             restored_number: record.ok().and_then(|text| text.trim().parse().ok()),
             backup_number: AtomicU64::new(0),
             frame_number: AtomicU64::new(0),
+            is_known_to_operator: AtomicBool::new(false),
             last_use: Mutex::new(Instant::now()),
         }
     }
@@ -86,7 +92,10 @@ impl Satellite {
     /// Continues with the snapshots of an earlier process. It must precede the first frame.
     pub(crate) fn resume_snapshots(self: &Arc<Self>) -> Result<()> {
         for snapshot in Snapshot::load_all(&self.directory)? {
-            let _guard = self.backups.lock_last_use();
+            let idle_time =
+                snapshot.measure_idle_time().map_or(EXPIRY_TIMEOUT, |it| it.min(EXPIRY_TIMEOUT));
+            let mut last_use = self.backups.lock_last_use();
+            *last_use = Instant::now().checked_sub(idle_time).unwrap_or(*last_use);
             self.install_snapshot(snapshot);
         }
         Ok(())
@@ -101,7 +110,10 @@ impl Satellite {
         let mut last_use = self.backups.lock_last_use();
         if is_new() {
             *last_use = Instant::now();
-            self.install_snapshot(Snapshot::new(&self.directory, backup_number));
+            self.install_snapshot(match self.backups.is_known_to_operator.load(SeqCst) {
+                true => Snapshot::new(&self.directory, backup_number),
+                false => Snapshot::new_marker(&self.directory, backup_number),
+            });
         }
     }
 
@@ -111,6 +123,7 @@ impl Satellite {
         request: BackupRequest,
         reply: impl FnOnce(Result<BackupResponse, Error>) + Send + 'static,
     ) {
+        self.backups.is_known_to_operator.store(true, SeqCst);
         match request {
             BackupRequest::GetStatus => {}
             BackupRequest::Start { backup_number } => {
@@ -170,11 +183,23 @@ impl Satellite {
         let id = snapshot.get_id();
         tracing::info!(id.backup_number, "keeping a snapshot for a backup");
         self.wal.wake_thread();
+        let started_at = Instant::now();
         while snapshot.is_wal_pending() && self.find_snapshot(id).is_some() {
+            // The log's thread may be waiting for space, or for a hung disk.
+            if self.is_disk_full() || started_at.elapsed() > WAL_TIMEOUT {
+                snapshot.abandon_capture("its disk is full or does not respond");
+            }
             thread::sleep(WAL_POLL_INTERVAL);
         }
         snapshot.complete_capture(&self.archive, &self.backups.media);
+        let mut recorded_use = None;
         while self.find_snapshot(id).is_some() {
+            let last_use = *self.backups.lock_last_use();
+            if recorded_use.replace(last_use) != Some(last_use)
+                && let Err(error) = snapshot.record_use(SystemTime::now() - last_use.elapsed())
+            {
+                tracing::debug!(%error, "a restart may delete the snapshot early");
+            }
             thread::sleep(EXPIRY_POLL_INTERVAL);
             let idle_time = self.backups.lock_last_use().elapsed();
             let is_space_low = self.is_disk_full() || !self.directory.has_snapshot_space();

@@ -52,8 +52,9 @@ impl Cut {
 
 /// Names a group or archive shard that has a copy on `omitted`, and another that is not known to be good.
 fn find_dependent_data(status: &ClusterStatus, omitted: &BTreeSet<SatelliteId>) -> Option<String> {
-    // Cells move to any satellite that runs, so the status of such a one holds only for a moment.
-    if omitted.len() > 1 && omitted.iter().any(|it| !status.unreachable.contains(it)) {
+    // The status of a satellite to which cells can move holds only for a moment.
+    let mut accepting = status.satellites.iter().filter(|it| it.accepts_replicas());
+    if omitted.len() > 1 && accepting.any(|it| omitted.contains(&it.id)) {
         return Some("a cell that moves to them".to_owned());
     }
     // The result is the number of doubtful copies, or 0 if none of them is omitted.
@@ -65,8 +66,8 @@ fn find_dependent_data(status: &ClusterStatus, omitted: &BTreeSet<SatelliteId>) 
     let group = status.groups.iter().find(|group| {
         count_doubtful(&group.voters, &group.unreachable) > usize::from(group.is_available())
     });
-    let shard =
-        status.archive_shards.iter().find(|it| count_doubtful(&it.holders, &it.unconfirmed) > 1);
+    let mut used_shards = status.archive_shards.iter().filter(|it| it.has_batches);
+    let shard = used_shards.find(|it| count_doubtful(&it.holders, &it.unconfirmed) > 1);
     (group.map(|group| group.name.to_string()))
         .or(shard.map(|shard| format!("archive shard {}", shard.archive_shard)))
         .or_else(|| Some(status.list_unknown_archives().next()?.1))
@@ -206,7 +207,7 @@ impl AdminClient {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ArchiveShardStatus, GroupName, GroupStatus};
+    use crate::{ArchiveShardStatus, GroupName, GroupStatus, SatelliteStatus};
 
     fn find_subject(status: &ClusterStatus, omitted: &[u16]) -> Option<String> {
         find_dependent_data(status, &omitted.iter().copied().map(SatelliteId).collect())
@@ -221,6 +222,7 @@ mod tests {
         let unconfirmed = vec![holders[2]];
         let mut status = ClusterStatus {
             unreachable: [3, 6].map(SatelliteId).into(),
+            satellites: [7, 8].map(|id| SatelliteStatus::from_id(SatelliteId(id))).into(),
             groups: vec![group],
             archive_shards: vec![ArchiveShardStatus {
                 archive_shard: 9,
@@ -235,6 +237,11 @@ mod tests {
         assert_eq!(find_subject(&status, &[2]).unwrap(), "directory shard 0");
         assert_eq!(find_subject(&status, &[5]).unwrap(), "archive shard 9");
         assert_eq!(find_subject(&status, &[3, 7]).unwrap(), "a cell that moves to them");
+        status.satellites[0].metrics.insert("full_disks".into(), 1);
+        status.satellites[1].is_draining = true;
+        assert_eq!(find_subject(&status, &[3, 7, 8]), None);
+        status.archive_shards[0].has_batches = false;
+        assert_eq!(find_subject(&status, &[5]), None);
         let cell = GroupName::Cell(zimra_protocol::CellId(1));
         status.unavailable = vec![GroupStatus::from_missing_voters(cell, &[])];
         assert!(

@@ -18,8 +18,8 @@ use zimra_protocol::{Error, ErrorCode, Histogram, SatelliteId};
 pub use self::cell::{CellState, CellStatus};
 pub use self::cluster::ClusterStatus;
 pub use self::group::{GroupName, GroupStatus, serialize_cell};
+pub(crate) use self::satellite_faults::STALLED_BATCH_GAUGE;
 pub use self::satellite_faults::{ArchiveShardStatus, SatelliteFault};
-pub(crate) use self::satellite_faults::{MISSED_BATCH_GAUGE, STALLED_BATCH_GAUGE};
 pub use self::standby::Standby;
 pub(crate) use self::standby::list_standby_copies;
 use crate::AdminClient;
@@ -88,6 +88,13 @@ impl SatelliteStatus {
     pub(crate) fn can_keep_copies(&self) -> bool {
         self.error.is_none() && self.mismatched_setting.is_none() && !self.is_draining
     }
+
+    /// Returns whether the satellite answers, and is neither draining nor has a full disk.
+    pub(crate) fn accepts_replicas(&self) -> bool {
+        self.error.is_none()
+            && !self.is_draining
+            && self.metrics.get("full_disks").is_none_or(|it| *it == 0)
+    }
 }
 
 impl AdminClient {
@@ -134,6 +141,29 @@ impl AdminClient {
             error: report.and_then(Result::err).map(|error| error.detail.to_string()),
             metrics: status.map(|status| status.metrics.clone()).unwrap_or_default(),
             histograms: status.map(|status| status.histograms.clone()).unwrap_or_default(),
+        }
+    }
+}
+
+#[cfg(test)]
+impl SatelliteStatus {
+    /// Describes a satellite that answers.
+    pub(crate) fn from_id(id: SatelliteId) -> Self {
+        Self {
+            histograms: Default::default(),
+            id,
+            plane: 0,
+            slot: 0,
+            latitude: 0.0,
+            longitude: 0.0,
+            host: String::new(),
+            pid: Some(1),
+            data_dir: None,
+            is_draining: false,
+            is_retired: false,
+            mismatched_setting: None,
+            error: None,
+            metrics: Default::default(),
         }
     }
 }

@@ -17,7 +17,7 @@ struct FaultGauge {
     affects_archive: bool,
 }
 
-/// The holder of a cell reports it, and does not know which holder of the archive shard is outdated.
+/// The holder of a cell reports it for a partition that lacks a copy.
 pub(crate) const MISSED_BATCH_GAUGE: &str = "archive_under_replicated_partitions";
 /// Likewise, for a batch that fewer than two holders have stored.
 pub(crate) const STALLED_BATCH_GAUGE: &str = "archive_stalled_partitions";
@@ -153,7 +153,10 @@ pub(super) fn list_archive_shards(
         let has_batches = used_shards.contains(&archive_shard);
         let has_compared = |holder: SatelliteId| {
             let Ok(report) = &reports[&holder] else { return false };
-            holders.iter().all(|it| *it == holder || report.compared_archive_peers.contains(it))
+            // A silent holder counts as no copy itself, and the cell knows who lacks one of its batches.
+            let peers =
+                Vec::from_iter(holders.iter().filter(|it| **it != holder && reports[it].is_ok()));
+            !peers.is_empty() && peers.iter().all(|it| report.compared_archive_peers.contains(it))
         };
         // A comparison of stores covers only the batches before it.
         let outdated = used_holders.get(&(archive_shard, holders));

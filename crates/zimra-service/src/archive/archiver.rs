@@ -27,6 +27,7 @@ use zimra_social::streams::{
 use super::calls::{BACKGROUND_OPTIONS, WriteBatch, call_holder};
 use super::candidates::{is_quorum, list_wider_satellites};
 use super::early_erasures::send_early_erasures;
+use super::healing::record_missing_copies;
 use super::holder::Batch;
 use super::media::TailFiles;
 use super::reader::estimate_reply_time;
@@ -417,6 +418,7 @@ async fn archive_sealed_batch(service: &Service, partition: PartitionId) -> Resu
         || !list_wider_satellites(service, partition, &membership).is_empty();
     let (number, version, membership_number) =
         (partition.number, manifest.version, membership.number);
+    record_missing_copies(service, partition, membership_number, &copies).await?;
     let trim = TrimBatch { partition: number, version, is_under_replicated };
     service
         .propose_command(partition.cell, TrimAcknowledgedBatch { membership_number, trim })

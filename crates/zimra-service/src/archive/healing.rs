@@ -23,6 +23,33 @@ use super::candidates::{
 use super::media::{TailFiles, probe_files};
 use crate::Service;
 
+/// Starts an outage for each holder of `id` that is not among the `copies` of a batch or file, which were
+/// collected under `membership_number`. It precedes the acknowledgement's commit, so that operators'
+/// commands know at all times which two holders are current. The next probe ends the outage of one that is.
+pub(super) async fn record_missing_copies(
+    service: &Service,
+    id: PartitionId,
+    membership_number: u64,
+    copies: &[SatelliteId],
+) -> Result<(), Error> {
+    let command = {
+        let state = service.host.read_cell(id.cell)?;
+        let previous = id.get_membership(service, &state);
+        let mut membership = previous;
+        for (start, holder) in membership.outage_starts.iter_mut().zip(previous.holders) {
+            if !copies.contains(&holder) {
+                start.get_or_insert(service.get_cell_time(&state));
+            }
+        }
+        if membership == previous || previous.number != membership_number {
+            return Ok(());
+        }
+        let version = state.streams.get_partition(id.number).map_or(0, |it| it.version);
+        RecordProbe { partition: id.number, version, is_under_replicated: true, membership }
+    };
+    service.propose_command(id.cell, command).await
+}
+
 /// The state of a partition at the start of a probe, and the answers to that probe.
 pub(super) struct Probe {
     id: PartitionId,

@@ -104,7 +104,7 @@ impl Service {
             let shard = id.select_shard(self.cluster.archive_shard_count);
             let membership = id.get_membership(self, &state);
             let has_outage = membership.outage_starts.map(|start| start.is_some());
-            // Only the probe that follows a batch records which holder has missed it.
+            // After a replacement or a recovery, only the next probe shows which holders are current.
             let is_probe_due = partition.is_under_replicated
                 && !has_outage.contains(&true)
                 && list_wider_satellites(self, id, &membership).is_empty();

@@ -17,7 +17,8 @@ pub struct Membership {
     pub number: u64,
     /// The satellites whose copies count.
     pub holders: [SatelliteId; 3],
-    /// For each holder, the time on the cell's clock since which it has failed every probe.
+    /// For each holder, the time on the cell's clock since which it has failed every probe. A batch or
+    /// file that it has not confirmed counts as the first.
     pub outage_starts: [Option<Timestamp>; 3],
     /// The satellite that is to replace a holder.
     pub candidate: Option<Candidate>,

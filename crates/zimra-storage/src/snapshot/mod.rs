@@ -13,6 +13,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -26,6 +27,8 @@ use crate::slots::{GENERATION_PREFIX, list_names};
 use crate::{ArchiveStore, MediaFiles, SatelliteDirectory, StorageError};
 
 const DIRECTORY_PREFIX: &str = "snapshot-";
+/// The directory of a marker, which is empty.
+const MARKER_PREFIX: &str = "cut-";
 
 /// The snapshot that a satellite's stores must maintain. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -56,6 +59,7 @@ pub struct Snapshot {
     id: SnapshotId,
     satellite_path: PathBuf,
     path: PathBuf,
+    is_marker: bool,
     creation: OnceLock<()>,
     /// By [`Store`].
     captures: [OnceLock<()>; 2],
@@ -68,15 +72,22 @@ pub struct Snapshot {
 impl Snapshot {
     /// Returns a new snapshot of `directory`. It does no I/O.
     pub fn new(directory: &SatelliteDirectory, backup_number: u64) -> Self {
-        Self::from_id(directory, SnapshotId { backup_number, nonce: rand::random() })
+        Self::from_id(directory, SnapshotId { backup_number, nonce: rand::random() }, false)
     }
 
-    fn from_id(directory: &SatelliteDirectory, id: SnapshotId) -> Self {
-        let name = format!("{DIRECTORY_PREFIX}{}-{}", id.backup_number, id.nonce);
+    /// Returns a snapshot that only makes `backup_number` durable. It links no file, and fails.
+    pub fn new_marker(directory: &SatelliteDirectory, backup_number: u64) -> Self {
+        Self::from_id(directory, SnapshotId { backup_number, nonce: 0 }, true)
+    }
+
+    fn from_id(directory: &SatelliteDirectory, id: SnapshotId, is_marker: bool) -> Self {
+        let prefix = if is_marker { MARKER_PREFIX } else { DIRECTORY_PREFIX };
+        let name = format!("{prefix}{}-{}", id.backup_number, id.nonce);
         Self {
             id,
             satellite_path: directory.get_path().into(),
             path: directory.get_path().join(name),
+            is_marker,
             creation: OnceLock::new(),
             captures: Default::default(),
             changed_files: Mutex::new(Some(FxHashSet::default())),
@@ -88,15 +99,20 @@ impl Snapshot {
     /// incomplete has failed.
     pub fn load_all(directory: &SatelliteDirectory) -> Result<Vec<Self>, StorageError> {
         let parse_id = |name: &String| {
-            let (number, nonce) = name.strip_prefix(DIRECTORY_PREFIX)?.split_once('-')?;
-            Some(SnapshotId { backup_number: number.parse().ok()?, nonce: nonce.parse().ok()? })
+            let marker_id = name.strip_prefix(MARKER_PREFIX);
+            let (number, nonce) =
+                marker_id.or(name.strip_prefix(DIRECTORY_PREFIX))?.split_once('-')?;
+            let id = SnapshotId { backup_number: number.parse().ok()?, nonce: nonce.parse().ok()? };
+            Some((id, marker_id.is_some()))
         };
         let names = list_names(directory.get_path())?;
-        let mut snapshots = Vec::from_iter(names.iter().filter_map(parse_id).map(|id| {
-            let snapshot = Self::from_id(directory, id);
-            let result = Index::load(&snapshot.path).ok_or("a restart interrupted it".to_owned());
-            Self { result: result.into(), ..snapshot }
-        }));
+        let mut snapshots =
+            Vec::from_iter(names.iter().filter_map(parse_id).map(|(id, is_marker)| {
+                let snapshot = Self::from_id(directory, id, is_marker);
+                let result =
+                    Index::load(&snapshot.path).ok_or("a restart interrupted it".to_owned());
+                Self { result: result.into(), ..snapshot }
+            }));
         snapshots.sort_by_key(|snapshot| snapshot.id.backup_number);
         Ok(snapshots)
     }
@@ -118,6 +134,22 @@ impl Snapshot {
     /// Returns whether the log's thread has yet to link its segments; see [`crate::Wal::wake_thread`].
     pub fn is_wal_pending(&self) -> bool {
         self.result.get().is_none() && self.captures[Store::Wal as usize].get().is_none()
+    }
+
+    /// Fails the snapshot with `cause`, unless it has a result. It never waits for the disk.
+    pub fn abandon_capture(&self, cause: &str) {
+        _ = self.result.set(Err(cause.to_owned()));
+    }
+
+    /// Stores the time of the operator's latest request, for the next process.
+    pub fn record_use(&self, time: SystemTime) -> Result<(), StorageError> {
+        let result = File::open(&self.path).and_then(|directory| directory.set_modified(time));
+        result.describe_error("set the time of", &self.path)
+    }
+
+    /// Returns the age of that time, or `None` if it is unreadable or in the future.
+    pub fn measure_idle_time(&self) -> Option<Duration> {
+        self.path.metadata().ok()?.modified().ok()?.elapsed().ok()
     }
 
     /// Links all that no write has linked yet, and writes the index.
@@ -188,6 +220,9 @@ impl Snapshot {
         self.creation.get_or_init(|| {
             if self.result.get().is_none() {
                 create_directory(&self.path).unwrap_or_else(|it| record_failure(it.to_string()));
+            }
+            if self.is_marker {
+                record_failure("the satellite has started after the backup".to_owned());
             }
         });
         if self.result.get().is_none() {

@@ -403,6 +403,53 @@ fn backup_that_would_lack_two_voters_of_a_cell_fails() {
 }
 
 #[test]
+fn restarts_neither_prolong_nor_repeat_the_snapshots_of_an_interrupted_backup() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("");
+    let user = User::sign_up(&server, "ada");
+    upload_file(&user, "large", "image/png", &"x".repeat(1 << 20));
+    drop(SlowBackup::start(&environment, "interrupted"));
+    server.stop(Signal::TERM);
+    // The last request was 2 minutes ago for all but one satellite, whose frames keep the number.
+    let list_entries = |id: u16| {
+        let path = environment.get_path(&format!("zimra-data/satellites/{id}"));
+        fs::read_dir(path).unwrap().map(|entry| entry.unwrap())
+    };
+    for (id, entry) in (1..SATELLITE_COUNT).flat_map(|id| list_entries(id).map(move |it| (id, it)))
+    {
+        if !entry.file_name().to_string_lossy().starts_with("snapshot-") {
+        } else if id % 2 == 0 {
+            let time = std::time::SystemTime::now() - Duration::from_secs(120);
+            fs::File::open(entry.path()).unwrap().set_modified(time).unwrap();
+        } else {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    let _server = environment.start_cluster("");
+    wait_until("only satellite 0 has a snapshot", || {
+        !(1..SATELLITE_COUNT).any(|id| has_snapshot(&environment, id.into()))
+    });
+    environment.expect_success("backup backup");
+}
+
+#[test]
+fn backup_omits_a_satellite_whose_log_is_stalled() {
+    let environment = Environment::new();
+    let server = environment.start_cluster("--time-scale 0.001");
+    let user = User::sign_up(&server, "ada");
+    let mut conversation = Conversation::create(&user, &User::sign_up(&server, "chidi"));
+    environment.expect_success("status --wait-healthy");
+    let id = environment.get_lagos_status()["owner"]["id"].take();
+    environment.expect_success(&format!(
+        "fault slow-disk --sync-delay-ms 600000 --satellite {id} --duration-ms {UNLIMITED_MS}"
+    ));
+    conversation.send_message_with_retries(&user);
+    let output = environment.run_command("backup backup");
+    let notes = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && notes.contains("gave no snapshot"), "{notes}");
+}
+
+#[test]
 fn interrupted_superseded_or_damaged_backup_is_refused() {
     let environment = Environment::new();
     let server = environment.start_cluster("");

@@ -284,6 +284,13 @@ fn second_host_is_not_safe_to_stop_while_a_directory_shard_needs_it() {
 }
 
 #[test]
+fn drain_of_one_of_two_hosts_is_refused_at_once() {
+    let environment = Environment::new();
+    initialize_cluster(&environment, 2);
+    environment.expect_error("drain --host 127.0.0.1 --timeout 1", "has only two hosts");
+}
+
+#[test]
 fn second_drain_of_three_hosts_leaves_the_voters_on_two() {
     let environment = create_three_host_cluster();
     let hosts = start_healthy_hosts::<3>(&environment);

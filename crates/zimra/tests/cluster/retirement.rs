@@ -152,6 +152,27 @@ fn archive_holder_is_not_retired_while_another_one_lacks_a_batch() {
 }
 
 #[test]
+fn destroyed_archive_holder_is_retired_after_the_others_have_restarted() {
+    let environment = Environment::new();
+    environment.extend_profile("archive_shard_count = 1");
+    let server = environment.start_cluster("--time-scale 0.001");
+    let user = User::sign_up(&server, "ada");
+    assert_eq!(crate::media::upload_file(&user, "file", "image/png", "content").0, 201);
+    environment.expect_success("status --wait-healthy");
+    let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
+    let [destroyed, others @ ..] = config.build_schedule().unwrap().get_archive_satellites(0);
+    environment.expect_success(&format!("fault destroy --satellite {destroyed}"));
+    for other in others {
+        let get_pid = || find_pid(&environment, other.0.into());
+        let pid = get_pid();
+        environment.expect_success(&format!("fault kill --satellite {other} --duration-ms 100"));
+        wait_until("the holder has restarted", || get_pid().is_some_and(|it| Some(it) != pid));
+    }
+    environment.expect_success(&format!("retire --satellite {destroyed}"));
+    wait_until_healthy(&environment, json!([destroyed]));
+}
+
+#[test]
 fn host_that_missed_a_retirement_does_not_start_the_satellite_and_can_be_drained() {
     let environment = create_three_host_cluster();
     let [first, _second, third] = start_healthy_hosts(&environment);

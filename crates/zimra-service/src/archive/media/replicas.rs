@@ -21,6 +21,7 @@ use super::holder::StoreResult;
 use crate::archive::PartitionId;
 use crate::archive::calls::BACKGROUND_OPTIONS;
 use crate::archive::candidates::is_quorum;
+use crate::archive::healing::record_missing_copies;
 use crate::archive::placement::Placement;
 use crate::archive::reader::{Quorum, estimate_reply_time, query_holders};
 use crate::{Service, WorkerCall, WorkerReply};
@@ -176,6 +177,7 @@ impl OpenUpload {
             std::future::ready(())
         });
         select(pin!(other_copies), timeout).await;
+        record_missing_copies(service, file.partition, membership_number, &copies).await?;
         Ok(CompleteUpload {
             name: file.name,
             membership_number,

@@ -48,6 +48,29 @@ fn silent_holders_with_the_only_copies_of_a_file_are_not_replaced() {
 }
 
 #[test]
+fn cell_names_the_holder_that_lacks_a_file_or_batch_at_every_moment() {
+    for is_file in [true, false] {
+        let cluster = create_cluster();
+        let chat = start_chat(&cluster, &["first"]);
+        chat.wait_for_batch();
+        chat.set_reachable_holders(&[1, 2]);
+        if is_file {
+            chat.upload_file(1);
+        } else {
+            chat.send_request(&chat.build_send("second")).unwrap();
+        }
+        let (cell, version) = (chat.user.key.cell, chat.get_partition().version);
+        let list_outdated =
+            || cluster.get_holder(cell).list_archive_holders(cell)[0].may_be_outdated;
+        while chat.get_partition().version == version {
+            assert_eq!(list_outdated()[1..], [false; 2]);
+            cluster.advance_time(Duration::from_millis(10));
+        }
+        assert_eq!(list_outdated(), [true, false, false]);
+    }
+}
+
+#[test]
 fn former_holder_supplies_a_file_that_all_holders_have_lost() {
     let cluster = create_cluster();
     let chat = start_chat(&cluster, &["first"]);
