@@ -294,6 +294,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## HTTP and the Rust client
 
+- [Compressors and JSON bodies counted in no allowance](terminal-memory-outside-the-allowances.md)
 - [Downloads ignored most conditions of RFC 9110](conditional-downloads.md)
 - [The terminal rewrote a downloaded file](download-was-rewritten.md)
 - [Cancelled reads shortened a session's pages](cancelled-reads-shortened-pages.md)

@@ -5,13 +5,16 @@ use std::str::FromStr;
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, RawPathParams, Request};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
+use futures::StreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use zimra_client::ErrorCode;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 
+use crate::caller::require_token;
+use crate::memory_allowances::{MAX_UNCOUNTED_BYTES, MemoryAllowances};
 use crate::problem::{Problem, Result, create_field_problem};
 
 const BODY_FIELD: &str = "body";
@@ -32,23 +35,44 @@ pub(crate) struct NoFields {}
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self> {
-        parse_body(&read_body(request, state, MAX_REQUEST_BYTES).await?).map(Self)
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        parse_body(&read_body(request, MAX_REQUEST_BYTES).await?).map(Self)
     }
 }
 
-/// Returns the body of a request whose route has a `DefaultBodyLimit` of `limit_bytes`.
-pub(crate) async fn read_body<S: Send + Sync>(
-    request: Request,
-    state: &S,
-    limit_bytes: usize,
-) -> Result<Bytes> {
-    Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
-        StatusCode::PAYLOAD_TOO_LARGE => {
+/// Returns the body of `request`, which may have `limit_bytes`. One over [`MAX_UNCOUNTED_BYTES`] counts in
+/// an allowance until it is dropped, with its declared length, or else with the limit.
+pub(crate) async fn read_body(request: Request, limit_bytes: usize) -> Result<Bytes> {
+    let (parts, body) = request.into_parts();
+    let length = get_header(&parts.headers, "Content-Length")?;
+    let declared_bytes = length.and_then(|text| text.parse::<usize>().ok());
+    let (mut chunks, mut content, mut reservation) = (body.into_data_stream(), Vec::new(), None);
+    let mut chunk = Bytes::new();
+    loop {
+        // The declared length is checked first, because a slow link takes minutes for the limit.
+        let size_bytes = declared_bytes.unwrap_or(0).max(content.len() + chunk.len());
+        if size_bytes > limit_bytes {
             let reason = format!("exceeds the limit of {limit_bytes} bytes");
-            create_field_problem(ErrorCode::TooLarge, BODY_FIELD, reason)
+            return Err(create_field_problem(ErrorCode::TooLarge, BODY_FIELD, reason));
         }
-        _ => create_syntax_problem(BODY_FIELD, rejection),
+        if size_bytes > MAX_UNCOUNTED_BYTES && reservation.is_none() {
+            let allowances = parts.extensions.get::<MemoryAllowances>();
+            let allowances = allowances.expect("the middleware adds the extension");
+            let reserved_bytes = declared_bytes.unwrap_or(limit_bytes);
+            let token = require_token(&parts.headers).ok();
+            reservation = Some(allowances.reserve_bytes(token, reserved_bytes).await?);
+            content.reserve_exact(reserved_bytes.saturating_sub(content.len()));
+        }
+        content.extend_from_slice(&chunk);
+        drop(chunk);
+        match chunks.next().await {
+            Some(next) => chunk = next.map_err(|error| create_syntax_problem(BODY_FIELD, error))?,
+            None => break,
+        }
+    }
+    Ok(match reservation {
+        Some(reservation) => reservation.attach_content(content.into()),
+        None => content.into(),
     })
 }
 

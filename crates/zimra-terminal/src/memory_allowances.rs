@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::response::Response;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use zimra_client::{AccountId, Client, Error, ErrorCode, Token};
 use zimra_protocol::limits::MAX_FRAME_BYTES;
 
@@ -71,6 +72,33 @@ impl AsRef<[u8]> for CountedContent {
     }
 }
 
+/// Marks a response whose body is in memory, until [`finish_response`].
+#[derive(Clone)]
+pub(crate) struct WholeBody;
+
+/// Compresses a [`WholeBody`] to its end, so that no compressor waits for the client, and gives it its
+/// reservation.
+pub(crate) async fn finish_response<B>(response: Response<B>) -> Response
+where
+    Response<B>: IntoResponse,
+{
+    let mut response = response.into_response();
+    let reservation =
+        response.extensions_mut().remove::<Arc<Reservation>>().and_then(Arc::into_inner);
+    let is_compressed = response.extensions().get::<WholeBody>().is_some()
+        && response.headers().contains_key(header::CONTENT_ENCODING);
+    if reservation.is_none() && !is_compressed {
+        return response;
+    }
+    let (parts, body) = response.into_parts();
+    let content = axum::body::to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    let content = match reservation {
+        Some(reservation) => reservation.attach_content(content),
+        None => content,
+    };
+    Response::from_parts(parts, Body::from(content))
+}
+
 impl MemoryAllowances {
     pub(crate) fn new(client: Client, description: &'static str) -> Self {
         let client = client.with_timeout(READ_TIMEOUT);
@@ -83,32 +111,41 @@ impl MemoryAllowances {
     }
 
     /// Counts the `response` to a read with `token` until it is written or discarded, or refuses it.
+    /// [`finish_response`] must follow.
     pub(crate) async fn count_response(
         &self,
         token: Token,
-        response: Response,
+        mut response: Response,
     ) -> Result<Response> {
-        let (parts, body) = response.into_parts();
-        let content = axum::body::to_bytes(body, usize::MAX).await;
-        let content = content.expect("a body of known size is in memory");
-        let reservation = self.reserve_bytes(token, content.len()).await?;
-        Ok(Response::from_parts(parts, Body::from(reservation.attach_content(content))))
+        let size_bytes = response.body().size_hint().lower() as usize;
+        let reservation = self.reserve_bytes(Some(token), size_bytes).await?;
+        response.extensions_mut().insert(Arc::new(reservation));
+        Ok(response)
     }
 
-    /// Counts `size_bytes` for a request with `token`, or refuses it.
+    /// Counts `size_bytes` for a request, or refuses it. One without a `token` has only the shared allowance.
     pub(crate) async fn reserve_bytes(
         &self,
-        token: Token,
+        token: Option<Token>,
         size_bytes: usize,
     ) -> Result<Reservation> {
+        let create_refusal =
+            |detail| Error::new(ErrorCode::RateLimited, detail).with_retry_after(RETRY_DELAY);
         let mut allowance = None;
         if !self.try_add_bytes(allowance, size_bytes, SHARED_ALLOWANCE_BYTES) {
+            let token = token.ok_or_else(|| {
+                create_refusal(format!(
+                    "the terminal has {SHARED_ALLOWANCE_BYTES} {}",
+                    self.description
+                ))
+            })?;
             let profile = self.client.create_session(token).get_own_profile().await?;
             allowance = Some(profile.account.account_id);
             if !self.try_add_bytes(allowance, size_bytes, ACCOUNT_ALLOWANCE_BYTES) {
-                let detail =
-                    format!("the account has {ACCOUNT_ALLOWANCE_BYTES} {}", self.description);
-                Err(Error::new(ErrorCode::RateLimited, detail).with_retry_after(RETRY_DELAY))?;
+                Err(create_refusal(format!(
+                    "the account has {ACCOUNT_ALLOWANCE_BYTES} {}",
+                    self.description
+                )))?;
             }
         }
         Ok(Reservation { size_bytes, allowance, allowances: self.clone() })

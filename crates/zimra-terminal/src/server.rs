@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::HttpBody;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode, Version, header};
 use axum::middleware::Next;
@@ -23,7 +24,7 @@ use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use crate::caller::parse_bearer_token;
 use crate::certificate::{Certificate, TlsFiles};
 use crate::connections::{Connections, IDLE_TIMEOUT, compute_connection_limit};
-use crate::memory_allowances::MemoryAllowances;
+use crate::memory_allowances::{MemoryAllowances, WholeBody, finish_response};
 use crate::monitoring::{self, Monitor};
 use crate::slow_requests::{REQUEST_ID_HEADER, SlowRequestLog, trace_request};
 use crate::stream_compression::parse_coding;
@@ -163,7 +164,10 @@ async fn count_unsent_reply(
 ) -> problem::Result<Response> {
     let authorization = request.headers().get(header::AUTHORIZATION).cloned();
     let authorization = authorization.filter(|_| request.method().is_safe());
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
+    if response.body().size_hint().exact().is_some() {
+        response.extensions_mut().insert(WholeBody);
+    }
     let authorization = authorization.filter(|_| MemoryAllowances::is_counted(&response));
     match authorization.as_ref().and_then(parse_bearer_token).and_then(|text| text.parse().ok()) {
         Some(token) => replies.count_response(token, response).await,
@@ -206,6 +210,7 @@ fn add_middleware(router: Router, client: Client, slow_request_threshold: Durati
         middleware::from_fn_with_state(SlowRequestLog::new(slow_request_threshold), trace_request),
         middleware::from_fn_with_state(monitor.clone(), monitoring::record_request),
         middleware::map_request(accept_identity_coding),
+        middleware::map_response(finish_response),
         // Brotli saves 3% of a feed page for several times the CPU time, so gzip has precedence.
         CompressionLayer::new().no_gzip().compress_when(is_compressible.clone()),
         CompressionLayer::new().no_br().quality(GZIP_LEVEL).compress_when(is_compressible),
@@ -213,9 +218,10 @@ fn add_middleware(router: Router, client: Client, slow_request_threshold: Durati
         set_default_header(header::CACHE_CONTROL, "no-store"),
         build_cors_layer(),
         middleware::from_fn_with_state(
-            MemoryAllowances::new(client, "unread reply bytes"),
+            MemoryAllowances::new(client.clone(), "unread reply bytes"),
             count_unsent_reply,
         ),
+        axum::Extension(MemoryAllowances::new(client, "bytes of request bodies in progress")),
         RequestBodyTimeoutLayer::new(IDLE_TIMEOUT),
         DefaultBodyLimit::max(MAX_REQUEST_BYTES),
     );

@@ -1,32 +1,29 @@
 //! Uploads, deletions of files, and avatars.
 
+use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, FromRequest, Request};
+use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use axum::{Extension, Json};
 
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zimra_client::api::{self, FileDescriptor, MediaRequest};
-use zimra_client::{Client, ErrorCode, MediaId, UploadId};
+use zimra_client::{Client, MediaId, UploadId};
 use zimra_protocol::limits::MAX_MEDIA_BYTES;
 
 use super::{Created, execute_command, respond_created};
-use crate::caller::{Caller, require_token};
+use crate::caller::Caller;
 use crate::extract::{Body, EmptyBody, Path, Query, create_syntax_problem, get_header, read_body};
-use crate::memory_allowances::{MAX_UNCOUNTED_BYTES, MemoryAllowances};
 use crate::model::{self, Media, Purpose, Upload};
 use crate::openapi::RequiredKey;
-use crate::problem::{Problem, Result, create_field_problem};
+use crate::problem::{Problem, Result};
 
-pub(super) fn build_router(client: Client) -> OpenApiRouter<Client> {
+pub(super) fn build_router() -> OpenApiRouter<Client> {
     OpenApiRouter::new()
         .routes(routes!(upload_media))
         .routes(routes!(write_part))
-        .layer(DefaultBodyLimit::max(MAX_MEDIA_BYTES as usize))
-        .layer(Extension(MemoryAllowances::new(client, "bytes of uploads in progress")))
         .routes(routes!(super::downloads::download_media, delete_media))
         .routes(routes!(create_upload))
         .routes(routes!(get_upload))
@@ -42,24 +39,8 @@ pub(super) struct FileContent(Bytes);
 impl<S: Send + Sync> FromRequest<S> for FileContent {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self> {
-        // Reading the limit's worth would take minutes on a slow link.
-        let length = get_header(request.headers(), "Content-Length")?;
-        let size_bytes = length.and_then(|text| text.parse::<u64>().ok());
-        let size_bytes = size_bytes.unwrap_or(MAX_MEDIA_BYTES.into());
-        if size_bytes > MAX_MEDIA_BYTES.into() {
-            let reason = format!("must be at most {MAX_MEDIA_BYTES} bytes, but is {size_bytes}");
-            return Err(create_field_problem(ErrorCode::TooLarge, "body", reason));
-        }
-        if size_bytes <= MAX_UNCOUNTED_BYTES as u64 {
-            return read_body(request, state, MAX_MEDIA_BYTES as usize).await.map(Self);
-        }
-        let allowances = request.extensions().get::<MemoryAllowances>().cloned();
-        let allowances = allowances.expect("the routes of uploads have the extension");
-        let token = require_token(request.headers())?;
-        let reservation = allowances.reserve_bytes(token, size_bytes as usize).await?;
-        let content = read_body(request, state, MAX_MEDIA_BYTES as usize).await?;
-        Ok(Self(reservation.attach_content(content)))
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        read_body(request, MAX_MEDIA_BYTES as usize).await.map(Self)
     }
 }
 

@@ -59,7 +59,7 @@ pub(crate) fn build_router(client: Client) -> Router {
         .merge(positions::build_router())
         .merge(events::build_router())
         .merge(push::build_router())
-        .merge(media::build_router(client.clone()))
+        .merge(media::build_router())
         .merge(capabilities::build_router())
         .split_for_parts();
     complete_document(&mut document);

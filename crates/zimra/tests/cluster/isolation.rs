@@ -186,6 +186,45 @@ fn concurrent_large_reads_interrupt_no_other_account() {
 }
 
 #[test]
+fn unfinished_json_bodies_are_bounded_also_without_a_token() {
+    let fixture = Fixture::new(0);
+    // The terminal answers 100 when it starts to read the body.
+    let start_sign_in = || {
+        let mut socket = connect_terminal(&fixture.terminal);
+        let head = "POST /v1/sessions HTTP/1.1\r\nHost: a\r\nExpect: 100-continue";
+        write!(socket, "{head}\r\nContent-Length: 262144\r\n\r\n").unwrap();
+        let mut line = String::new();
+        BufReader::new(&socket).read_line(&mut line).unwrap();
+        (line.split(' ').nth(1).unwrap().to_owned(), socket)
+    };
+    // The shared allowance has 32 MiB.
+    let requests = Vec::from_iter((0..129).map(|_| start_sign_in()));
+    assert_eq!([&requests[127].0, &requests[128].0], ["100", "429"]);
+    let large_body = json!({"text": "\u{1}".repeat(MAX_TEXT_BYTES / 2) + "a"});
+    assert_ne!(
+        fixture.user.add_device().0.send_request("POST", "/v1/posts", "key", large_body).0,
+        429
+    );
+    drop(requests);
+    wait_until("the allowance is released", || start_sign_in().0 == "100");
+}
+
+/// A reply whose length is known has no compressor any more.
+#[test]
+fn reply_is_compressed_before_its_client_reads_it() {
+    let fixture = Fixture::new(4);
+    for (path, coding) in [("/openapi.json", "br"), (&fixture.page_path, "gzip")] {
+        let (mut socket, token) = (connect_terminal(&fixture.terminal), &fixture.user.token);
+        let headers = format!("Authorization: Bearer {token}\r\nAccept-Encoding: {coding}");
+        write!(socket, "GET {path} HTTP/1.1\r\nHost: a\r\n{headers}\r\n\r\n").unwrap();
+        let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n");
+        assert!(head.contains(&format!("content-encoding: {coding}")), "{head}");
+        assert!(head.contains("content-length: "), "{head}");
+    }
+}
+
+#[test]
 fn unread_replies_are_bounded_for_each_account() {
     let fixture = Fixture::new(MAX_PAGE_ITEMS);
     let other_user = User::sign_up(&fixture.terminal, "chidi");
