@@ -47,5 +47,4 @@ An intermediate build had one retry signal in seed 7, which I did not trace.
 - **An impaired worker makes callers avoid its whole satellite** for 9 s.
 - **A relay route starts if the relayed pong merely arrives first.**
 - **Log entries are retransmitted after 50 ms of silence.** That keeps a commit short after a route's outage.
-- **The 64 MiB bound on received post notices restarts at each tick,** although earlier relays are unfinished. They can now last four times as long. Only the senders' windows bound them.
 - **A forwarded refusal has no retry delay,** and the answer to a notice names no holder.

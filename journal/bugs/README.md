@@ -364,6 +364,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Late and lost deliveries](late-and-lost.md)
 - [One lost packet made a write's answer late](lost-packet-made-an-answer-late.md)
 - [A newcomer became admin before a founding member](newcomer-promoted-before-founder.md)
+- [A slow cell's writes waited behind its notices (T8)](writes-waited-behind-notices.md)
+- [The bound on received post notices restarted at each tick](relayed-notices-had-no-bound.md)
 - [The outbox's age was too low](outbox-age.md)
 - [What remains of fixed bugs](remainders-of-fixed-bugs.md)
 - [A starved worker left requests in its sockets](requests-waited-in-sockets.md)
@@ -390,6 +392,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A stall passed for a slow link](stall-passed-for-a-slow-link.md)
 - [A holder with a full link asked for no check](full-link-was-not-checked.md)
 - [A call to a slow worker was repeated](slow-worker-got-repeats.md)
+- [Calls stayed on a blocked worker (audit3-3)](calls-stayed-on-a-blocked-worker.md)
+- [Notices stayed on a blocked worker (audit3-1)](notices-stayed-on-a-blocked-worker.md)
 - [A notice failed while its commit was slow](slow-notice-failed.md)
 - [A slow command was proposed twice](slow-command-was-proposed-twice.md)
 - [A learner deleted the last copy of a cell](learner-deletes-the-last-copy.md)

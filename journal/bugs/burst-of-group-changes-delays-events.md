@@ -25,8 +25,7 @@ The same script showed the same delay for deletions, which cannot merge. A conve
 
 The load average hides how much of the other work had a low priority, so these runs compare poorly. The window showed no gain on real processes, and no run had an idle machine.
 
-**Open.** The member cell accepts 512 KiB of uncommitted notices, or 100,000 inbox updates, however slowly it commits. Its users' writes wait behind them, and senders time out and repeat their work.
-That bound should follow the cell's commit rate; there was no time to try it. `write_of_a_saturated_member_cell_does_not_wait_for_its_notices` is expected to fail.
+**Open.** The member cell's uncommitted notices now [follow its commit rate](writes-waited-behind-notices.md), which protects its users' writes. The script has not been run since, and that bound makes no event arrive sooner.
 
 **Rejected.** Deferring every change and deletion at once while the cell has an entry: a new deletion would wait behind a whole erasure.
 

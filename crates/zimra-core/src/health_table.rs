@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use zimra_protocol::timing::{FAILOVER_TIMEOUT, MAX_FAILURE_TIMEOUT};
-use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable};
+use zimra_protocol::{MonotonicTime, SatelliteId, SlotTable, WorkerAddress};
 use zimra_replication::{Availability, Health};
 
 /// How long a satellite that did not answer is tried last, unless it replies or returns a later
@@ -57,6 +57,8 @@ pub(crate) struct HealthTable {
     by_satellite: FxHashMap<SatelliteId, Peer>,
     /// The few peers whose `health` may be current.
     reporters: FxHashSet<SatelliteId>,
+    /// Until when each worker that did not answer is tried last. Its satellite may answer on others.
+    unresponsive_workers: FxHashMap<WorkerAddress, MonotonicTime>,
     pub(crate) slots: Arc<SlotTable>,
 }
 
@@ -188,6 +190,20 @@ impl HealthTable {
         if peer.last_reply_at <= Some(sent_at) {
             peer.unresponsive_until = now + UNRESPONSIVE_DURATION;
         }
+    }
+
+    /// Records that `worker` has sent nothing during the whole timeout of a call.
+    pub(crate) fn record_worker_timeout(&mut self, now: MonotonicTime, worker: WorkerAddress) {
+        self.unresponsive_workers.insert(worker, now + UNRESPONSIVE_DURATION);
+    }
+
+    pub(crate) fn record_worker_answer(&mut self, worker: WorkerAddress) {
+        self.unresponsive_workers.remove(&worker);
+    }
+
+    /// Returns false for a while after a timeout of `worker`, unless it has answered since.
+    pub(crate) fn is_worker_responsive(&self, now: MonotonicTime, worker: WorkerAddress) -> bool {
+        self.unresponsive_workers.get(&worker).is_none_or(|&until| until <= now)
     }
 
     pub(crate) fn record_health(&mut self, now: MonotonicTime, from: SatelliteId, health: Health) {

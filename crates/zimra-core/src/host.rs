@@ -163,6 +163,10 @@ impl Host for WorkerHost {
         )
     }
 
+    fn is_worker_responsive(&self, worker: WorkerAddress) -> bool {
+        self.sender.borrow_health().is_worker_responsive(self.worker.get_time().monotonic, worker)
+    }
+
     fn admit_work(&self, class: WorkClass, cell: CellId) -> HostFuture<Permit> {
         let (scheduler, deadline) = (self.scheduler.clone(), self.worker.get_task_deadline());
         Box::pin(async move { scheduler.admit_task(class, cell.0.into(), deadline).await })

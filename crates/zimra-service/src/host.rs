@@ -109,8 +109,11 @@ pub trait Host {
     /// Returns whether a satellite of another host has lately sent this worker's replicas a frame.
     fn is_other_host_running(&self) -> bool;
 
-    /// Returns the probable holder of `cell`, avoiding satellites that recently timed out.
+    /// Returns the probable holder of `cell`, avoiding satellites and workers that recently timed out.
     fn locate_cell(&self, cell: CellId) -> SatelliteId;
+
+    /// Returns false for a while after `worker` has answered nothing during the timeout of a call.
+    fn is_worker_responsive(&self, worker: WorkerAddress) -> bool;
 
     /// Returns the time that queues on this machine and its links currently add to a round trip.
     fn get_queue_delay(&self) -> Duration;

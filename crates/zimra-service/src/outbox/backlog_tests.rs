@@ -480,7 +480,6 @@ fn bursts_of_many_cells_follow_the_rate_of_a_slow_member_cell() {
 }
 
 #[test]
-#[should_panic(expected = "a write took over 2 s after 62 changes per group")]
 fn write_of_a_saturated_member_cell_does_not_wait_for_its_notices() {
     let cluster = create_cluster();
     let members = create_members(&cluster, 1);

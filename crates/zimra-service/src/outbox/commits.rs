@@ -31,8 +31,12 @@ const CELL_TIMEOUT: Duration = Duration::from_millis(1000);
 const MAX_DELAY: Duration = BULK_INTERVAL.saturating_add(INTERACTIVE_INTERVAL);
 /// After this time without a notice, a cell is unlikely to get a command that a delayed one could join.
 const IDLE_TIME: Duration = Duration::from_millis(200);
-/// The notices that a cell has uncommitted. Its users' writes are refused only at four times as much.
-const MAX_UNCOMMITTED_BYTES: usize = 512 * 1024;
+/// Bounds the notices that a cell has uncommitted. Its users' writes are refused only at four times as much.
+const MAX_WINDOW_BYTES: usize = 512 * 1024;
+/// A full batch fits beside the few small ones that a busy cell always has uncommitted.
+const MIN_WINDOW_BYTES: usize = STEP_BYTES + STEP_BYTES / 2;
+/// Between those bounds, a cell's window is what it commits in this time. A user's write waits behind it.
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Commits {
@@ -49,6 +53,25 @@ struct CellNotices {
     delayed_batch: Option<Batch>,
     /// [`IDLE_TIME`] after the cell's last notice arrived.
     idle_from: MonotonicTime,
+    committed: RecentBytes,
+}
+
+/// A sum of sizes, each of which decays with the time constant [`WINDOW_DURATION`].
+#[derive(Default)]
+struct RecentBytes {
+    size_bytes: usize,
+    updated_at: MonotonicTime,
+}
+
+impl RecentBytes {
+    fn get_bytes(&self, now: MonotonicTime) -> usize {
+        let factor = (-(now - self.updated_at).div_duration_f32(WINDOW_DURATION)).exp();
+        (self.size_bytes as f32 * factor) as usize
+    }
+
+    fn add_bytes(&mut self, now: MonotonicTime, size_bytes: usize) {
+        *self = Self { size_bytes: self.get_bytes(now) + size_bytes, updated_at: now };
+    }
 }
 
 /// The notices of one command: at most [`STEP_ITEM_COUNT`] and [`STEP_BYTES`], or a single larger one.
@@ -83,6 +106,11 @@ impl Drop for CallResults {
 impl Commits {
     pub(super) fn add_cell(&self, cell: CellId) {
         self.cells.borrow_mut().entry(cell).or_default();
+    }
+
+    fn get_window_bytes(&self, cell: CellId, now: MonotonicTime) -> usize {
+        let size_bytes = self.cells.borrow().get(&cell).map_or(0, |it| it.committed.get_bytes(now));
+        size_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 }
 
@@ -121,7 +149,7 @@ pub(super) async fn commit_envelopes(
         let (cell, mut cells) = (run[0].0, service.outbox.commits.cells.borrow_mut());
         let mut is_due = is_awaited || !cells.contains_key(&cell);
         let mut unheld_cell = CellNotices::default();
-        let CellNotices { delayed_batch, idle_from } =
+        let CellNotices { delayed_batch, idle_from, .. } =
             cells.get_mut(&cell).unwrap_or(&mut unheld_cell);
         let is_idle = now >= mem::replace(idle_from, now + IDLE_TIME);
         let due_urgency = if is_idle { Urgency::Low } else { Urgency::High };
@@ -237,10 +265,10 @@ async fn commit_notices(
     }
 }
 
-/// Proposes `command` once it fits within [`MAX_UNCOMMITTED_BYTES`], or returns `Overloaded` at
+/// Proposes `command` once it fits within the window of `cell`, or returns `Overloaded` at
 /// `deadline`. So the notices of any number of senders leave room for the cell's users.
 ///
-/// A single notice can exceed that bound. It waits only for the room of a full batch, because a busy
+/// A single notice can exceed the window. It waits only for the room of a full batch, because a busy
 /// cell always has some uncommitted notices.
 pub(super) async fn propose_notices(
     service: &Service,
@@ -249,20 +277,28 @@ pub(super) async fn propose_notices(
     size_bytes: usize,
     deadline: MonotonicTime,
 ) -> Result<(), Error> {
-    let max_other_bytes = MAX_UNCOMMITTED_BYTES - size_bytes.min(STEP_BYTES);
-    let sizes = &service.outbox.commits.uncommitted_bytes;
-    while sizes.borrow().get(&cell).is_some_and(|&it| it > max_other_bytes) {
-        if service.host.get_time().monotonic >= deadline {
+    let (commits, get_time) = (&service.outbox.commits, || service.host.get_time().monotonic);
+    let is_full = |other_bytes: &usize| {
+        other_bytes + size_bytes.min(STEP_BYTES) > commits.get_window_bytes(cell, get_time())
+    };
+    let sizes = &commits.uncommitted_bytes;
+    while sizes.borrow().get(&cell).is_some_and(is_full) {
+        if get_time() >= deadline {
             return Err(ErrorCode::Overloaded.into());
         }
         service.sleep_for(STEP_INTERVAL).await;
     }
     *sizes.borrow_mut().entry(cell).or_default() += size_bytes;
     let _reservation = Reservation { sizes, cell, size_bytes };
-    match service.host.propose(cell, command, Priority::Bulk).await? {
-        (Outcome::Refused(error), _) => Err(error),
-        _ => Ok(()),
+    if let (Outcome::Refused(error), _) =
+        service.host.propose(cell, command, Priority::Bulk).await?
+    {
+        return Err(error);
     }
+    if let Some(notices) = commits.cells.borrow_mut().get_mut(&cell) {
+        notices.committed.add_bytes(get_time(), size_bytes);
+    }
+    Ok(())
 }
 
 /// One command's part of [`Commits::uncommitted_bytes`], which also ends if its call is cancelled.

@@ -156,14 +156,15 @@ impl Pump {
     fn send_step(&self, service: &Service, mut step: Step) {
         let (class, envelopes) = (self.class, std::mem::take(&mut step.envelopes));
         let holders = std::mem::take(&mut step.holders);
-        let batches = Batches::new(&envelopes, service.address.satellite, |cell| WorkerAddress {
-            satellite: holders[&cell],
-            worker: match class {
-                DeliveryClass::Interactive => {
-                    cell.select_worker(service.cluster.get_worker_layout())
-                }
-                DeliveryClass::Bulk => 0,
-            },
+        let batches = Batches::new(&envelopes, service.address.satellite, |cell| {
+            let relay = WorkerAddress { satellite: holders[&cell], worker: 0 };
+            if class == DeliveryClass::Bulk && service.host.is_worker_responsive(relay) {
+                return relay;
+            }
+            WorkerAddress {
+                worker: cell.select_worker(service.cluster.get_worker_layout()),
+                ..relay
+            }
         });
         let batches = Vec::from_iter(batches.into_calls());
         let size_bytes: usize = batches.iter().map(|(_, batch)| batch.size_bytes).sum();

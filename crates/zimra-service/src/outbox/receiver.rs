@@ -3,9 +3,9 @@
 //! Interactive envelopes go straight to the worker of their cells, except that one worker relays
 //! those that share an attachment. Bulk envelopes cross once to the satellite's first worker, which
 //! relays them on its tick. So a cell commits the bulk notices of all senders together, once in each
-//! interval.
+//! interval. A worker that does not answer is bypassed, both as a relay and by one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -78,12 +78,15 @@ define_requests! {
 pub(super) struct Receiver {
     ticker: Ticker,
     pending: RefCell<PendingCalls>,
+    /// The size of the calls that are pending, or whose relay is unfinished.
+    buffered_bytes: Cell<usize>,
 }
 
 impl Default for Receiver {
     fn default() -> Self {
         // Half an interval after the senders' tick allows for the longest route and clock offsets.
-        Self { ticker: Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2), pending: RefCell::default() }
+        let ticker = Ticker::new(BULK_INTERVAL, BULK_INTERVAL / 2);
+        Self { ticker, pending: RefCell::default(), buffered_bytes: Cell::default() }
     }
 }
 
@@ -105,7 +108,7 @@ pub(crate) async fn handle_worker_call(
             let failed_indexes = if list_destinations(envelopes).all(is_local) {
                 commit_envelopes(service, envelopes, is_awaited).await
             } else {
-                relay_envelopes(service, envelopes, is_awaited).await
+                relay_envelopes(service, envelopes, is_awaited, locate_worker).await
             };
             Ok(WorkerReply::CommitNow(Report { failed_indexes, is_awaited }))
         }
@@ -131,11 +134,14 @@ pub(crate) async fn handle_cell_call(
 async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<u32>, Error> {
     let (waiter, failed_indexes) = oneshot::channel();
     let (is_first_call, indexes) = {
-        let mut pending = service.outbox.receiver.pending.borrow_mut();
-        if pending.size_bytes >= MAX_BUFFERED_BYTES {
+        let Receiver { pending, buffered_bytes, .. } = &service.outbox.receiver;
+        let mut pending = pending.borrow_mut();
+        if buffered_bytes.get() >= MAX_BUFFERED_BYTES {
             return Err(Error::new(ErrorCode::Overloaded, "the buffer of bulk notices is full"));
         }
-        pending.size_bytes += codec::measure_size(envelopes) + size_of_val(envelopes);
+        let size_bytes = codec::measure_size(envelopes) + size_of_val(envelopes);
+        buffered_bytes.update(|bytes| bytes + size_bytes);
+        pending.size_bytes += size_bytes;
         pending.envelopes.extend_from_slice(envelopes);
         pending.waiters.push(waiter);
         let start = pending.notice_count;
@@ -146,8 +152,10 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
         service.spawn_task(async move |service| {
             let buffer = &service.outbox.receiver;
             buffer.ticker.wait_for_tick(&service).await;
-            let PendingCalls { envelopes, waiters, .. } = buffer.pending.take();
-            let failed_indexes = Rc::<[_]>::from(relay_envelopes(&service, &envelopes, true).await);
+            let PendingCalls { envelopes, waiters, size_bytes, .. } = buffer.pending.take();
+            let relay = relay_envelopes(&service, &envelopes, true, locate_responsive_worker);
+            let failed_indexes = Rc::<[_]>::from(relay.await);
+            buffer.buffered_bytes.update(|bytes| bytes - size_bytes);
             for waiter in waiters {
                 // A call that was cancelled needs no result.
                 let _ = waiter.send(failed_indexes.clone());
@@ -161,9 +169,14 @@ async fn relay_on_tick(service: &Service, envelopes: &[Envelope]) -> Result<Vec<
 }
 
 /// Returns the [`Report::failed_indexes`].
-async fn relay_envelopes(service: &Service, envelopes: &[Envelope], is_awaited: bool) -> Vec<u32> {
+async fn relay_envelopes(
+    service: &Service,
+    envelopes: &[Envelope],
+    is_awaited: bool,
+    route_cell: fn(&Service, CellId) -> WorkerAddress,
+) -> Vec<u32> {
     let batches =
-        Batches::new(envelopes, service.address.satellite, |cell| locate_worker(service, cell));
+        Batches::new(envelopes, service.address.satellite, |cell| route_cell(service, cell));
     let timeout = compute_call_timeout(service, DeliveryClass::Interactive);
     let calls = (batches.into_calls())
         .map(|(to, batch)| batch.send_call(service, to, |it| CommitNow(it, is_awaited), timeout));
@@ -172,6 +185,16 @@ async fn relay_envelopes(service: &Service, envelopes: &[Envelope], is_awaited: 
     let mut indexes = Vec::from_iter(failures.map(|(index, _)| index));
     indexes.sort_unstable();
     indexes
+}
+
+/// Like [`locate_worker`], or the probable holder if that worker does not answer. The senders get the
+/// relay's reports, so they see no timeout. Only a tick routes this way, which rules out a loop.
+fn locate_responsive_worker(service: &Service, cell: CellId) -> WorkerAddress {
+    let worker = locate_worker(service, cell);
+    if service.host.is_worker_responsive(worker) {
+        return worker;
+    }
+    WorkerAddress { satellite: service.host.locate_cell(cell), ..worker }
 }
 
 /// Returns the worker of `cell` on this satellite.

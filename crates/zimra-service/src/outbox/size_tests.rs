@@ -5,13 +5,14 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use smallvec::smallvec;
 use zimra_protocol::limits::{MAX_GROUP_JOINS, MAX_GROUP_MEMBERS};
-use zimra_protocol::{AccountKey, ConversationKey, Timestamp, codec};
+use zimra_protocol::{AccountKey, ConversationKey, ErrorCode, Timestamp, codec};
 use zimra_social::messaging::Progress;
 use zimra_social::outbox::Notice;
 
-use super::Envelope;
 use super::backlog_tests::create_cluster;
 use super::commits::commit_envelopes;
+use super::receiver::{RelayOnTick, WorkerCall, handle_worker_call};
+use super::{BULK_INTERVAL, Envelope, MAX_BUFFERED_BYTES};
 use crate::testing::user::{LAGOS, TestUser};
 
 /// Sequence numbers from here on have the longest encoding.
@@ -59,4 +60,22 @@ fn largest_notice_commits_while_others_are_always_uncommitted() {
     let small_commits = join_all((0..100).filter(|&it| it != 5).map(|it| commit_later(it, 1)));
     let (failures, _) = cluster.block_on(join(commit_later(5, MAX_GROUP_MEMBERS), small_commits));
     assert!(failures.is_empty() && has_row(user, 5));
+}
+
+#[test]
+fn bulk_notices_count_against_the_buffer_until_their_relay_ends() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let holder = cluster.get_holder(user.key.cell);
+    cluster.set_background_delay(3 * BULK_INTERVAL);
+    let envelope = build_envelope(user.key, 0, MAX_GROUP_MEMBERS);
+    let relay_later = async |interval_count, envelope_count| {
+        holder.sleep_for(BULK_INTERVAL * interval_count).await;
+        let call = RelayOnTick(vec![envelope.clone(); envelope_count], false);
+        let result = handle_worker_call(&holder, &WorkerCall::RelayOnTick(call)).await;
+        result.err().map(|error| error.code)
+    };
+    let full_count = MAX_BUFFERED_BYTES.div_ceil(codec::measure_size(&envelope));
+    let calls = [relay_later(0, full_count), relay_later(2, 1), relay_later(10, 1)];
+    assert_eq!(cluster.block_on(join_all(calls)), [None, Some(ErrorCode::Overloaded), None]);
 }

@@ -173,6 +173,10 @@ impl Host for TestHost {
         locate_cell(&self.world, cell)
     }
 
+    fn is_worker_responsive(&self, _: WorkerAddress) -> bool {
+        true
+    }
+
     fn get_queue_delay(&self) -> Duration {
         self.world.queue_delay.get()
     }

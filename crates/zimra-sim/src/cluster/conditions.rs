@@ -12,6 +12,10 @@ pub(crate) enum Condition {
     Stopped,
     /// No worker runs, and frames that were produced but have not arrived wait too.
     Paused,
+    /// The worker with this index takes no turn.
+    BlockedWorker {
+        worker: u8,
+    },
     CpuShortage {
         run_queue_delay: Duration,
     },

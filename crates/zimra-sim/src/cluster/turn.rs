@@ -164,7 +164,9 @@ impl Cluster {
         let [is_paused, is_draining, is_disk_full] =
             [Condition::Paused, Condition::Draining, Condition::FullDisk]
                 .map(|condition| satellite.conditions.contains(condition));
-        if is_paused {
+        if is_paused
+            || satellite.conditions.contains(Condition::BlockedWorker { worker: address.worker })
+        {
             return None;
         }
         if mem::replace(&mut worker.is_draining, is_draining) != is_draining {

@@ -3,6 +3,7 @@
 
 // Builds without debug assertions cannot enable a defect.
 mod archive_check;
+mod blocked_workers;
 mod creation;
 #[cfg(debug_assertions)]
 mod defects;

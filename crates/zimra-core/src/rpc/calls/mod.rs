@@ -7,6 +7,8 @@
 //! - A holder sends a receipt for a call that takes long, and gets no further attempt of it. Nor does a
 //!   satellite that is known to work, until the same worker has received a later attempt or a ping. So
 //!   only a loss or a silence causes a repeat.
+//! - A worker that is silent on a working satellite is slow or blocked. Only its voters can tell, so they
+//!   are asked, and the call follows their election.
 //! - Repeats and hedges come from one budget, which answers refill.
 //!
 //! A holder does not store every refusal, so a delayed attempt could still succeed after one. Such a
@@ -27,6 +29,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_orbit::Schedule;
+use zimra_protocol::timing::ELECTION_TIMEOUT;
 use zimra_protocol::{
     Error, ErrorCode, LeaseNumber, MonotonicTime, Now, Priority, SatelliteId, WorkClass,
     WorkerAddress, WorkerLayout,
@@ -143,7 +146,7 @@ impl<T> Calls<T> {
         Self {
             address,
             worker_layout,
-            router: Router::new(schedule.clone()),
+            router: Router::new(schedule.clone(), worker_layout),
             schedule,
             budget: ResendBudget::new(work_scale),
             probe_budget: ResendBudget::new(work_scale),
@@ -231,7 +234,7 @@ impl<T> Calls<T> {
         }
         let Some(mut call) = self.remove_call(id) else { return };
         let Answer { lease_number, attempts, result } = answer;
-        self.record_arrival(&call, from);
+        self.record_arrival(now, &call, from);
         if call.attempt_times.iter().all(|(to, _)| to.satellite == from) {
             self.host_answer_times.insert(self.schedule.get_host(from), now);
         }
@@ -291,8 +294,8 @@ impl<T> Calls<T> {
     /// Lets the call `id` wait for `holder`, which is working on it.
     pub(crate) fn handle_receipt(&mut self, context: &impl Context, holder: Holder, id: u64) {
         let Some(mut call) = self.remove_call(id) else { return };
-        self.record_arrival(&call, holder.satellite);
         let now = context.get_time().monotonic;
+        self.record_arrival(now, &call, holder.satellite);
         if let (Destination::Worker(_), Some((_, started_at))) =
             (call.request.destination, &mut call.attempt)
         {
@@ -307,12 +310,13 @@ impl<T> Calls<T> {
     }
 
     /// Records that an attempt of `call` has reached `satellite`.
-    fn record_arrival(&mut self, call: &Call<T>, satellite: SatelliteId) {
+    fn record_arrival(&mut self, now: MonotonicTime, call: &Call<T>, satellite: SatelliteId) {
         if let Some(&(_, sent_at)) =
             call.attempt_times.iter().find(|it| it.0.satellite == satellite)
         {
             let to = self.locate_worker(call, satellite);
-            self.channels.record_arrival(to, call.request.priority, sent_at);
+            self.channels.record_arrival(now, to, call.request.priority, sent_at);
+            self.router.peers.record_worker_answer(to);
         }
     }
 
@@ -382,6 +386,9 @@ impl<T> Calls<T> {
                         (destination, call.attempt)
                     {
                         self.router.peers.record_timeout(now, to.satellite, sent_at);
+                        if !self.channels.has_answered_since(to, sent_at) {
+                            self.router.peers.record_worker_timeout(now, to);
+                        }
                     }
                     self.results.push((call.receiver, Err(ErrorCode::OutcomeUnknown.into())));
                 }
@@ -477,6 +484,15 @@ impl<T> Calls<T> {
                 let interval = self.estimate_round_trip(satellite) + margin;
                 if !is_lost && self.channels.try_start_ping(now, to, priority, interval) {
                     context.send_message(to, priority, &PeerMessage::Ping(self.address, now));
+                }
+                if matches!(resolution, Resolution::Absent)
+                    && now - sent_at >= ELECTION_TIMEOUT
+                    && !self.channels.has_answered_since(to, now - ELECTION_TIMEOUT)
+                {
+                    let work_share = self.budget.work_share;
+                    let satellites =
+                        self.router.start_holder_query(now, target, satellite, work_share);
+                    self.send_queries(context, target, &satellites);
                 }
                 return;
             }

@@ -12,9 +12,11 @@ use smallvec::SmallVec;
 use zimra_orbit::Schedule;
 use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::timing::{FAILOVER_TIMEOUT, USUAL_FAILOVER_DURATION};
-use zimra_protocol::{LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp};
+use zimra_protocol::{
+    LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp, WorkerAddress, WorkerLayout,
+};
 
-use super::search::Search;
+use super::search::{Search, compute_round_interval};
 use crate::health_table::HealthTable;
 use crate::rpc::wire::{Holder, Target};
 
@@ -33,6 +35,7 @@ const GUESS_ORDER: [usize; 8] = [0, 1, 2, 3, 1, 2, 1, 2];
 
 pub(crate) struct Router {
     schedule: Arc<Schedule>,
+    worker_layout: WorkerLayout,
     entries: FxHashMap<Target, Entry>,
     pub(crate) peers: HealthTable,
     /// The next owners of targets in use, to which connections should be opened.
@@ -49,6 +52,7 @@ struct Entry {
     last_holder: Option<Holder>,
     is_successor_expected: bool,
     search: Option<Box<Search>>,
+    next_holder_query_at: MonotonicTime,
 }
 
 impl Entry {
@@ -65,7 +69,14 @@ impl Entry {
                 Timestamp(0)..Timestamp(u64::MAX),
             ),
         };
-        Self { candidates, validity, last_holder: None, is_successor_expected: false, search: None }
+        Self {
+            candidates,
+            validity,
+            last_holder: None,
+            is_successor_expected: false,
+            search: None,
+            next_holder_query_at: MonotonicTime::default(),
+        }
     }
 }
 
@@ -99,9 +110,10 @@ impl Guesses {
 }
 
 impl Router {
-    pub(crate) fn new(schedule: Arc<Schedule>) -> Self {
+    pub(crate) fn new(schedule: Arc<Schedule>, worker_layout: WorkerLayout) -> Self {
         Self {
             schedule,
+            worker_layout,
             entries: FxHashMap::default(),
             peers: HealthTable::default(),
             expected_peers: Vec::new(),
@@ -148,7 +160,13 @@ impl Router {
             entry.last_holder = None;
         }
         let last_holder = entry.last_holder.map(|holder| holder.satellite);
-        let is_responsive = |it: &SatelliteId| self.peers.is_responsive(now.monotonic, *it);
+        let worker = target.to_group(0).select_worker(self.worker_layout);
+        let is_responsive = |&satellite: &SatelliteId| {
+            self.peers.is_responsive(now.monotonic, satellite)
+                && self
+                    .peers
+                    .is_worker_responsive(now.monotonic, WorkerAddress { satellite, worker })
+        };
         let responsive = last_holder.iter().chain(&entry.candidates).copied().find(is_responsive);
         let index = GUESS_ORDER[guess_count % GUESS_ORDER.len()];
         let scheduled = entry.candidates[index % entry.candidates.len()];
@@ -226,6 +244,20 @@ impl Router {
         search.start_round(&self.schedule, &self.peers, now, target, voters, work_share)
     }
 
+    /// Returns the candidates to ask whether they have replaced `silent_holder`, once in each round interval.
+    pub(crate) fn start_holder_query(
+        &mut self,
+        now: MonotonicTime,
+        target: Target,
+        silent_holder: SatelliteId,
+        work_share: f32,
+    ) -> Vec<SatelliteId> {
+        let entry = self.entries.get_mut(&target).filter(|it| it.next_holder_query_at <= now);
+        let Some(entry) = entry else { return Vec::new() };
+        entry.next_holder_query_at = now + compute_round_interval(work_share);
+        entry.candidates.iter().copied().filter(|it| *it != silent_holder).collect()
+    }
+
     /// Directs the guesses for `target` to `voters`, if they are the newest result of its search.
     pub(crate) fn record_voters(&mut self, target: Target, from: SatelliteId, voters: KnownVoters) {
         if let Some(Entry { candidates, search: Some(search), .. }) = self.entries.get_mut(&target)
@@ -246,7 +278,8 @@ mod tests {
         let schedule = Schedule::new(ScheduleParameters::default()).unwrap();
         let cell = Location::LAGOS.to_cell();
         let tenures = schedule.list_tenures(cell, Timestamp(1_000_000_000)).take(3).collect();
-        (Router::new(schedule.into()), Target::Cell(cell), tenures)
+        let layout = WorkerLayout { worker_count: 1, zone_resolution: 5, has_worker_table: false };
+        (Router::new(schedule.into(), layout), Target::Cell(cell), tenures)
     }
 
     fn create_time(wall: Timestamp) -> Now {

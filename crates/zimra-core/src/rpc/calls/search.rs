@@ -52,7 +52,7 @@ impl Search {
         voters: &[SatelliteId],
         work_share: f32,
     ) -> Vec<SatelliteId> {
-        let interval = ROUND_INTERVAL.div_f32(work_share.max(MIN_WORK_SHARE));
+        let interval = compute_round_interval(work_share);
         if self.started_at.is_some_and(|time| now.monotonic < time + interval) {
             return Vec::new();
         }
@@ -100,6 +100,10 @@ impl Search {
         (is_newest && !voters.voters.is_empty())
             .then(|| self.newest_voters.insert(voters).voters.as_slice())
     }
+}
+
+pub(super) fn compute_round_interval(work_share: f32) -> Duration {
+    ROUND_INTERVAL.div_f32(work_share.max(MIN_WORK_SHARE))
 }
 
 /// A holder stays behind the schedule while it tries vacant owners. These satellites are in no window,

@@ -310,7 +310,7 @@ fn repeats_of_a_lost_long_poll_stay_apart() {
     while let Some(time) = fixture.calls.poll_timeout() {
         fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
         let to = WorkerAddress { satellite: fixture.voters[0], worker: 0 };
-        fixture.calls.channels.record_arrival(to, Priority::Interactive, time);
+        fixture.calls.channels.record_arrival(time, to, Priority::Interactive, time);
         fixture.run_until(time);
     }
     let attempts = fixture.context.attempts.borrow();
@@ -493,4 +493,30 @@ fn misrouted_call_that_is_as_short_as_a_failover_ends_with_a_search() {
         fixture.run_to_end();
         assert_eq!(fixture.context.query_count.get() > 0, is_misrouted);
     }
+}
+
+#[test]
+fn silent_worker_of_a_working_satellite_gets_no_repeat_and_its_calls_share_the_queries() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    (0..10).for_each(|_| _ = fixture.start_call(true));
+    while let Some(time) = fixture.calls.poll_timeout() {
+        fixture.calls.router.peers.record_reply(time, fixture.voters[0]);
+        fixture.run_until(time);
+    }
+    assert_eq!(fixture.list_destinations(), [fixture.voters[0]; 10]);
+    let (round_count, candidate_count) = (3, 3);
+    assert_eq!(fixture.context.query_count.get(), round_count * candidate_count);
+}
+
+#[test]
+fn pong_of_one_worker_shows_no_loss_on_another() {
+    let (mut channels, now) = (Channels::default(), START.monotonic);
+    let workers = [0, 1].map(|worker| WorkerAddress { satellite: SatelliteId(1), worker });
+    for to in workers {
+        channels.try_start_ping(now, to, Priority::Interactive, ATTEMPT_MARGIN);
+    }
+    channels.record_pong(SatelliteId(1), now);
+    let sent_at = now - ATTEMPT_MARGIN;
+    let losses = workers.map(|to| channels.has_received_after(to, Priority::Interactive, sent_at));
+    assert_eq!(losses, [true, false]);
 }
