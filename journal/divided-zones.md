@@ -37,7 +37,7 @@ four-colouring of the grid, computed from the cell's digits, and the fit only ro
 
 Three things belong to the connection, and not to a request:
 
-- **Pings** go to all of its workers, and the first answer sends the pong. A blocked worker [causes `SlowLink`](bugs/blocked-worker-stopped-a-gateway.md), so that its requests and streams leave the satellite.
+- **Pings** go to all of its workers, and the first answer sends the pong. A blocked worker [causes `SlowLink`](bugs/blocked-worker-stopped-a-gateway.md), so that its requests leave the satellite. Its streams [are closed](bugs/streams-stayed-on-a-blocked-worker.md).
 - **Acknowledgements** return in the order of their requests.
 - **Unacknowledged bytes** are one count for all its workers. In my first version each had its own 8 MiB of events, which add up to the 32 MiB at which the transport closes a connection.
 

@@ -394,6 +394,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A call to a slow worker was repeated](slow-worker-got-repeats.md)
 - [Calls stayed on a blocked worker (audit3-3)](calls-stayed-on-a-blocked-worker.md)
 - [Notices stayed on a blocked worker (audit3-1)](notices-stayed-on-a-blocked-worker.md)
+- [Event streams stayed on a blocked worker (audit3-2)](streams-stayed-on-a-blocked-worker.md)
 - [A notice failed while its commit was slow](slow-notice-failed.md)
 - [A slow command was proposed twice](slow-command-was-proposed-twice.md)
 - [A learner deleted the last copy of a cell](learner-deletes-the-last-copy.md)

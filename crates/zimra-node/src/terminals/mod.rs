@@ -129,8 +129,11 @@ impl Terminals {
                 channel.events.push(event);
             });
         }
+        let is_check_due = routes.try_start_check(read_monotonic_clock);
         for (channel, worker) in channels.iter_mut().zip(0..) {
-            if let Some(channel) = channel.as_mut().filter(|it| !it.events.is_empty()) {
+            if let Some(channel) =
+                channel.as_mut().filter(|it| is_check_due || !it.events.is_empty())
+            {
                 channel.inbox.push_events(read_monotonic_clock(), mem::take(&mut channel.events));
                 satellite.start_worker(worker).request_turn();
             }
@@ -143,11 +146,20 @@ impl Terminals {
 
     pub(crate) fn refuse_overdue(&mut self) {
         for (worker, inbox) in list_pending_inboxes(&self.channels) {
-            inbox.refuse_overdue(read_monotonic_clock(), |id, frame| {
+            let now = read_monotonic_clock();
+            if inbox.poll_timeout().is_none_or(|timeout| now < timeout) {
+                continue;
+            }
+            inbox.refuse_overdue(now, |id, frame| {
                 self.routes.route_refusal(worker, id, frame, |mut frame| {
                     self.endpoint.send_to_terminal(id, &mut frame)
                 })
             });
+            let send_frame = |id, mut frame| self.endpoint.send_to_terminal(id, &mut frame);
+            let closures = self.routes.close_streams(worker, send_frame);
+            if !closures.is_empty() {
+                inbox.push_events(now, closures);
+            }
         }
     }
 

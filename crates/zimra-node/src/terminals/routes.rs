@@ -3,12 +3,17 @@
 //! Only a satellite can read the cell in a token. So a terminal has one connection, and each frame goes
 //! to the worker of its cell. That worker sees a connection of its own, from its first frame on.
 //! Any worker forwards any request, so a route affects only latency.
+//!
+//! The other workers' frames hide the silence of a blocked one from the terminal. So the workers of
+//! streams are checked here, and those streams are closed in a blocked worker's place.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use zimra_core::BURST_DURATION;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
-use zimra_protocol::{CellId, IdCipher, Token, WorkerLayout};
+use zimra_protocol::{CellId, ErrorCode, IdCipher, MonotonicTime, Token, WorkerLayout};
 use zimra_transport::{ConnectionId, Event, SharedCount};
 
 pub(super) struct Routes {
@@ -18,6 +23,7 @@ pub(super) struct Routes {
     cipher: IdCipher,
     /// All events of any other connection go to `default_worker`.
     routes: FxHashMap<ConnectionId, Route>,
+    next_check_at: MonotonicTime,
 }
 
 struct Route {
@@ -32,16 +38,24 @@ struct Route {
     pong_count: u64,
     /// The senders of the unanswered [`ServerFrame::AcknowledgementRequest`]s, oldest first.
     acknowledgement_workers: VecDeque<u8>,
+    /// The ids of the open streams, by worker.
+    stream_ids: FxHashMap<u8, FxHashSet<u64>>,
 }
 
 impl Routes {
     pub(super) fn new(default_worker: u8, layout: WorkerLayout, cipher: IdCipher) -> Self {
-        Self { default_worker, layout, cipher, routes: FxHashMap::default() }
+        Self {
+            default_worker,
+            layout,
+            cipher,
+            routes: FxHashMap::default(),
+            next_check_at: MonotonicTime::default(),
+        }
     }
 
     /// Calls `deliver` with each worker that needs `event`.
     pub(super) fn route_event(&mut self, event: Event, mut deliver: impl FnMut(u8, Event)) {
-        let Self { default_worker, layout, ref cipher, ref mut routes } = *self;
+        let Self { default_worker, layout, ref cipher, ref mut routes, .. } = *self;
         match event {
             Event::TerminalConnected { connection, terminal, cell, ref unacknowledged_bytes } => {
                 if layout.find_table_worker(cell).is_some() {
@@ -53,6 +67,7 @@ impl Routes {
                         ping_count: 0,
                         pong_count: 0,
                         acknowledgement_workers: VecDeque::new(),
+                        stream_ids: FxHashMap::default(),
                     };
                     routes.insert(connection, route);
                 }
@@ -91,6 +106,9 @@ impl Routes {
                     | ClientFrame::Unsubscribe { .. }
                     | ClientFrame::AddCredit { .. }
                     | ClientFrame::ReportCursor { .. } => {
+                        if let ClientFrame::Unsubscribe { id } = frame {
+                            route.stream_ids.values_mut().for_each(|ids| _ = ids.remove(id));
+                        }
                         route.ping_count += u64::from(*frame == ClientFrame::Ping);
                         for (worker, _) in &route.workers {
                             let frame = frame.clone();
@@ -103,6 +121,9 @@ impl Routes {
                     }
                 };
                 let worker = worker.unwrap_or(default_worker);
+                if let ClientFrame::Subscribe { id, .. } = *frame {
+                    route.stream_ids.entry(worker).or_default().insert(id);
+                }
                 if route.workers.iter().all(|(other, _)| *other != worker) {
                     route.workers.push((worker, route.ping_count));
                     let unacknowledged_bytes = route.unacknowledged_bytes.clone();
@@ -141,6 +162,12 @@ impl Routes {
                 route.pong_count += u64::from(is_first);
                 is_first
             }),
+            ServerFrame::StreamClosed { id, .. } => {
+                if let Some(route) = self.routes.get_mut(&connection) {
+                    route.stream_ids.entry(worker).or_default().remove(id);
+                }
+                true
+            }
             ServerFrame::AcknowledgementRequest => {
                 if let Some(route) = self.routes.get_mut(&connection) {
                     route.acknowledgement_workers.push_back(worker);
@@ -169,12 +196,43 @@ impl Routes {
             send_frame(frame);
         }
     }
+
+    /// Returns whether every worker is due to get input, which only a blocked one leaves overdue.
+    pub(super) fn try_start_check(&mut self, get_time: impl FnOnce() -> MonotonicTime) -> bool {
+        let now = (!self.routes.is_empty()).then(get_time).filter(|now| *now >= self.next_check_at);
+        now.inspect(|&now| self.next_check_at = now + BURST_DURATION).is_some()
+    }
+
+    /// Closes the routed streams of the blocked `worker`. Calls `send_frame` with what their terminals get,
+    /// and returns the events with which the worker ends them if it resumes.
+    pub(super) fn close_streams(
+        &mut self,
+        worker: u8,
+        mut send_frame: impl FnMut(ConnectionId, ServerFrame),
+    ) -> Vec<Event> {
+        let mut events = Vec::new();
+        for (&connection, route) in &mut self.routes {
+            let Some(ids) = route.stream_ids.remove(&worker).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            send_frame(connection, ServerFrame::SlowLink);
+            for id in ids {
+                let error = ErrorCode::Unavailable.into();
+                send_frame(connection, ServerFrame::StreamClosed { id, error });
+                let frame = ClientFrame::Unsubscribe { id };
+                events.push(Event::TerminalFrame {
+                    connection,
+                    frame,
+                    queue_delay: Duration::ZERO,
+                });
+            }
+        }
+        events
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use zimra_orbit::Location;
     use zimra_protocol::api::{AccountRequest, Request};
     use zimra_protocol::{AccountKey, SessionKey};
@@ -204,6 +262,17 @@ mod tests {
         let operation = AccountRequest::ListSessions.into();
         let request = Request { token, idempotency_key: None, operation };
         ClientFrame::Request { id: 1, request, elapsed_ms: 0 }
+    }
+
+    fn create_subscription(id: u64, token: Token) -> ClientFrame {
+        ClientFrame::Subscribe {
+            id,
+            token,
+            since: None,
+            is_resumed: false,
+            credit_bytes: 1,
+            backlog_limit: None,
+        }
     }
 
     fn list_workers(routes: &mut Routes, event: Event) -> Vec<u8> {
@@ -238,17 +307,9 @@ mod tests {
     fn frames_of_the_zone_reach_the_workers_of_their_cells() {
         let (mut routes, cell) = (connect_terminal(), find_cell(DELHI, 2));
         let token = create_token(cell);
-        let subscription = ClientFrame::Subscribe {
-            id: 2,
-            token,
-            since: None,
-            is_resumed: false,
-            credit_bytes: 1,
-            backlog_limit: None,
-        };
         for (frame, expected_workers) in [
             (create_request(Some(token)), &[2][..]),
-            (subscription, &[2]),
+            (create_subscription(2, token), &[2]),
             (ClientFrame::Probe { token }, &[2]),
             (ClientFrame::WatchLease { cell }, &[2]),
             (create_request(None), &[0]),
@@ -290,6 +351,25 @@ mod tests {
         assert!(routes.route_reply(2, CONNECTION, &ServerFrame::Pong));
         // A connection to one worker detects its silence.
         assert!(refuse_ping(&mut routes, ConnectionId(2)).is_empty());
+    }
+
+    #[test]
+    fn blocked_worker_loses_its_open_streams_although_the_terminal_sends_nothing() {
+        let mut routes = connect_terminal();
+        for (id, worker) in [(1, 0), (2, 2), (3, 2), (4, 2)] {
+            let subscription = create_subscription(id, create_token(find_cell(DELHI, worker)));
+            list_workers(&mut routes, create_event(subscription));
+        }
+        let create_closure =
+            |id| ServerFrame::StreamClosed { id, error: ErrorCode::Unavailable.into() };
+        list_workers(&mut routes, create_event(ClientFrame::Unsubscribe { id: 3 }));
+        assert!(routes.route_reply(2, CONNECTION, &create_closure(4)));
+        let times = [0, 1, 2].map(|it| MonotonicTime::default() + BURST_DURATION * it / 2);
+        assert_eq!(times.map(|time| routes.try_start_check(|| time)), [true, false, true]);
+        let mut frames = Vec::new();
+        let events = [(); 2].map(|()| routes.close_streams(2, |_, frame| frames.push(frame)));
+        assert_eq!(frames, [ServerFrame::SlowLink, create_closure(2)]);
+        assert_eq!(events, [vec![create_event(ClientFrame::Unsubscribe { id: 2 })], vec![]]);
     }
 
     #[test]
