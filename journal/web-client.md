@@ -62,3 +62,31 @@ The size test applies the same limit to the static imports of each view, since a
 Loading a view only when it is opened has two faults. Without a service worker it would not open offline, and after an upgrade an old page would
 import a module of the new version. So all views load in the background: at once if they are cached, and otherwise after the first reply of the API.
 A page never repeats a failed import, so it reloads when such a view is opened and the terminal answers again.
+
+The fixes below added about 12 KB to a chat, which had 200 bytes left. So the feed now loads like any other view, and a chat no longer pays for posts.
+A chat's first load has 99 KB and the feed's 96.
+
+## One outbox for all writes
+
+Edits, reactions, likes, profiles and settings had five retry loops, and other writes had none. They are now entries with a `method`. The id in the path
+is the target, so Leave follows the messages before it, and Block the follow. Screens show the server's state with the unsent changes on top, and keep no copy of either.
+
+| Option | Verdict |
+|---|---|
+| Merging unsent changes of one field | Rejected. An attempt without a reply can be stored after its successor. |
+| The same storage as messages | Rejected. After an upgrade, a tab of 0.6.0 would send an edit with `POST`. |
+| A toast for a refusal | Rejected. It ends after 5 s, and takes the text of an edit with it. |
+| Requests with a password, new chats and invitations in the outbox | Rejected. The first must not be stored, and the screen needs the result of the others. |
+
+## Drafts
+
+A draft is in the tab's storage, and its files are in the outbox's cache. An edit is a part that covers the others, so ending it needs no saved copy.
+A file joins the draft when it is chosen, and gets its details when it is stored. That fixes its order, lets Send wait on any later screen, and lets a page say that
+a reload has interrupted it. Storing the original to resume its preparation would put up to tens of megabytes with a location into the cache, for a window of about a second.
+
+## Likes and reposts
+
+Counts do not say whose acts they include. The client assumes that the counts which it has at an acknowledgement lack that act, and that any later version has it. It then
+reads the post four times in 11 s, the limit of that read's lag, and drops the assumption. So every error ends. Stopping at the first higher version would fail for a like that is undone at once.
+
+A repost under a key derived from its original would be unique across devices. But a key's result is permanent, so neither an undone nor a refused repost could be repeated.

@@ -466,28 +466,36 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Web client and map
 
-- [The web client published a photo with its location](photo-kept-its-location.md)
 - [The map kept its state without a terminal](map-kept-old-state.md)
 - [The map named the wrong previous owner](map-named-wrong-previous-owner.md)
 - [The map's token never changes by itself (K30)](map-token-never-changed.md)
+- [The web client published a photo with its location](photo-kept-its-location.md)
 - [A restore made the web client drop its unsent text](restore-orphaned-the-web-outbox.md)
 - ["Back shows no draft of the previous user" failed on two cores](web-back-test-was-flaky.md)
+- [A blocked profile kept its posts, and then loaded without end](web-blocked-profile-kept-loading.md)
+- [Edits, likes and settings were lost or reordered offline](web-changes-bypassed-the-outbox.md)
+- [Like and Repost showed wrong states and counts](web-counts-came-from-local-arithmetic.md)
 - [A deleted account could not be unfollowed](web-deleted-account-not-unfollowable.md)
 - [A double click acted on two buttons](web-double-click-acted-twice.md)
 - [Back showed one user's draft to the next](web-draft-shown-to-next-user.md)
+- [A draft lost its files, quote, recording and edit](web-draft-was-only-its-text.md)
 - [A new group without messages was sorted last](web-empty-group-sorted-last.md)
+- [Controls did not fit or could not work, and hints misled](web-faults-on-a-phone.md)
 - [Show more failed for good after its cursor expired](web-feed-cursor-expired.md)
+- [An unsent file stayed for the next user](web-file-outlasted-the-sign-out.md)
+- [A damaged photo was stored, an animation lost its frames, and a video kept its location](web-files-were-damaged-or-kept-a-location.md)
 - [A frozen tab stopped the other tabs' sends](web-frozen-tab-blocked-outbox.md)
 - [A frozen tab stopped the events of the active one](web-frozen-tab-kept-the-lead.md)
 - [Six frozen tabs occupied all connections](web-frozen-tabs-kept-connections.md)
-- [A full local storage showed a raw exception](web-full-storage.md)
 - [With a full storage, a refused message blocked its conversation](web-full-storage-hid-a-refusal.md)
+- [A full local storage showed a raw exception](web-full-storage.md)
 - [A late acknowledgement reordered the feed](web-late-acknowledgement-reordered-feed.md)
 - [A late reply returned a deleted post to its feed](web-late-check-showed-deleted-post.md)
 - [Side effects of showing only the posts of the latest load](web-lists-show-only-loaded-posts.md)
 - [`lists.test.js` failed once on a loaded machine](web-lists-test-failed-under-load.md)
 - [Loads of names delayed sends](web-name-loads-delayed-sends.md)
 - [No Sign out during an outage or a suspension](web-no-sign-out-during-outage.md)
+- [Notifications kept deleted posts, and lost their position](web-notifications-were-stale.md)
 - [A thread had no reply box without a terminal](web-offline-thread-had-no-reply-box.md)
 - [An open feed kept deleted and blocked posts](web-open-feed-kept-removed-posts.md)
 - [Sends to an unreachable cell delayed other sends](web-outbox-occupied-all-connections.md)
@@ -496,12 +504,15 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A repeated password change was refused](web-password-change-repeat-refused.md)
 - [Saving a name overwrote the bio](web-profile-save-overwrote-bio.md)
 - [A queued send marked unseen messages as read](web-queued-send-hid-unread-messages.md)
+- [A chat opened empty after 50 reactions](web-reactions-left-a-chat-empty.md)
 - [Queued messages waited for the peer's cell](web-read-position-delayed-sends.md)
 - [After a reconnect, the outbox occupied all connections](web-reconnect-occupied-all-connections.md)
+- [An account had neither a recovery code nor a reminder](web-recovery-code-reminder-was-lost.md)
 - [After a recovery, a page kept lost messages and polled without end](web-recovery-left-page-polling.md)
 - [A refused message left no sign outside its chat](web-refused-message-not-shown.md)
 - [Reloads of unreachable conversations delayed other sends](web-reloads-occupied-all-connections.md)
 - [A reply to an unreachable cell blocked all posts](web-reply-blocked-other-posts.md)
+- [Opening a request accepted it](web-request-was-accepted-by-opening.md)
 - [A restore hid refused messages and drafts](web-restore-hid-refused-message.md)
 - [Unreachable rows delayed a healthy cell's retry](web-retry-queue-hid-new-chat.md)
 - [Retry stored a post twice](web-retry-repeated-a-stored-post.md)
@@ -510,6 +521,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A long thread omitted the replies that another tab had sent](web-second-tab-hid-replies.md)
 - [An acknowledged post left the screen](web-sent-post-left-the-screen.md)
 - [Show more stopped a thread's refresh](web-show-more-stopped-thread.md)
+- [Signing in discarded an invitation](web-sign-in-discarded-the-invitation.md)
 - [A sign-out without a terminal left the token valid](web-sign-out-left-token-valid.md)
 - [Six tabs blocked every request](web-six-tabs-blocked-requests.md)
 - [A large reply never finished on a slow link](web-slow-reply-timed-out.md)

@@ -1,6 +1,14 @@
 // What a user does on the screens of the web client.
 
+import { join } from "node:path";
+
 import { PASSWORD } from "./api-user.js";
+
+export const PHOTO_PATH = join(import.meta.dirname, "../../docs/images/web-client.png");
+
+export function chooseFile(page, file) {
+  return page.locator("input[type=file]").setInputFiles(file);
+}
 
 export function clickButton(page, name) {
   return page.getByRole("button", { name, exact: true }).click();
@@ -50,4 +58,13 @@ export async function readMessages(page, count) {
 export async function clickAndAnswer(page, container, name, answer) {
   const answered = page.waitForEvent("dialog").then((dialog) => dialog[answer]());
   await Promise.all([answered, clickButton(container, name)]);
+}
+
+/** Waits for the views that load in the background, which a user's page has long had, and disconnects. */
+export async function goOffline(page) {
+  await page.evaluate(
+    (names) => Promise.all(names.map((name) => import(`/views/${name}.js`))).then(() => {}),
+    ["feed", "chats", "chat", "profile"],
+  );
+  await page.context().setOffline(true);
 }

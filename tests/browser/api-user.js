@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 
+import { waitUntil } from "./harness.js";
+
 export const PASSWORD = "correct horse";
 
 export class ApiUser {
@@ -16,16 +18,21 @@ export class ApiUser {
     return user;
   }
 
-  sendRequest(method, path, body) {
-    const headers = { "Idempotency-Key": randomUUID() };
+  sendRequest(method, path, body, key = randomUUID()) {
+    const headers = { "Idempotency-Key": key };
     if (this.credentials) headers.Authorization = `Bearer ${this.credentials.token}`;
     return fetch(`${this.url}/v1${path}`, { method, headers, body: JSON.stringify(body) });
   }
 
-  /** Returns the result of a request that must succeed. */
+  /** Returns the result of a request that must succeed. Like any app, it repeats one that is shed. */
   async callApi(method, path, body) {
-    const response = await this.sendRequest(method, path, body);
-    const text = await response.text();
+    const key = randomUUID();
+    let response, text;
+    await waitUntil(`${method} ${path} gets no 503`, async () => {
+      response = await this.sendRequest(method, path, body, key);
+      text = await response.text();
+      return response.status !== 503;
+    });
     assert.ok(response.ok, `${method} ${path} returned ${text}`);
     return text && JSON.parse(text);
   }

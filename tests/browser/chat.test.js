@@ -13,6 +13,8 @@ test("chat", async (suite) => {
   const { cluster, violations, signUp, openScreen } = await startFixture(suite);
   const createChat = async () => {
     const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    // Only an accepted conversation is marked as read.
+    await rafi.callApi("PATCH", "/accounts/me/settings", { conversations_from: "everyone" });
     const chatId = await amara.createConversation([rafi]);
     const getRow = (user) => user.callApi("GET", `/conversations/${chatId}`);
     return { amara, rafi, chatId, getRow };
@@ -38,9 +40,10 @@ test("chat", async (suite) => {
 
       await peerPage.evaluate(`location.hash = "#/settings"`);
       await peerPage.locator(".switch input:checked").click();
-      await peerPage
-        .locator(".switch:has-text('Show others') input:enabled:not(:checked)")
-        .waitFor();
+      await waitUntil(
+        "the setting is saved",
+        async () => !(await rafi.callApi("GET", "/accounts/me/settings")).share_read_position,
+      );
       await submitText(page, "second");
       await peerPage.evaluate(`location.hash = "#/chat/${chatId}"`);
       await waitUntil("it is read", async () => (await getRow(rafi)).read_sequence === 2);

@@ -3,17 +3,60 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFile } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
 
-import { clickAndAnswer, clickButton, readMessages, submitText } from "./actions.js";
+import {
+  PHOTO_PATH,
+  chooseFile,
+  clickAndAnswer,
+  clickButton,
+  readMessages,
+  submitText,
+} from "./actions.js";
 import { NO_SERVICE_WORKER, startFixture } from "./fixture.js";
 import { saveScreenshot, waitUntil } from "./harness.js";
 
-const PHOTO_PATH = join(import.meta.dirname, "../../docs/images/web-client.png");
+const LOCATION = "GPS 6.52 3.38";
+/** A frame of one pixel, after its delay. */
+const GIF_FRAME = "21f904000a000000" + "2c000000000100010000" + "0202440100";
 
-function chooseFile(page, file) {
-  return page.locator("input[type=file]").setInputFiles(file);
+function buildGif(extension = Buffer.alloc(0)) {
+  const header = Buffer.from("474946383961" + "01000100800000" + "000000ffffff", "hex");
+  return Buffer.concat([header, extension, Buffer.from(`${GIF_FRAME}${GIF_FRAME}3b`, "hex")]);
+}
+
+/** Returns a file with the location in its user data, and in the one sample of a data track. */
+function buildMp4() {
+  const buildBox = (name, ...parts) => {
+    const content = Buffer.concat([name, ...parts].map((it) => Buffer.from(it)));
+    return Buffer.concat([encodeNumbers(content.length + 4), content]);
+  };
+  const encodeNumbers = (...numbers) => Buffer.from(new Uint32Array(numbers).buffer).swap32();
+  const fileType = buildBox("ftyp", "isom");
+  const samples = buildBox(
+    "stbl",
+    buildBox("stsz", encodeNumbers(0, 0, 1, LOCATION.length)),
+    buildBox("stsc", encodeNumbers(0, 1, 1, 1, 1)),
+    buildBox("stco", encodeNumbers(0, 1, fileType.length + 8)),
+  );
+  const media = buildBox(
+    "mdia",
+    buildBox("hdlr", encodeNumbers(0, 0), "meta"),
+    buildBox("minf", samples),
+  );
+  const movie = buildBox(
+    "moov",
+    buildBox("trak", media),
+    buildBox("udta", buildBox("loci", LOCATION)),
+  );
+  return Buffer.concat([fileType, buildBox("mdat", LOCATION, "frames"), movie]);
+}
+
+/** Returns a file with the location in its tags, which follow a cluster without a length. */
+function buildWebm() {
+  const tags = `\x12\x54\xc3\x67${String.fromCharCode(0x80 + LOCATION.length)}${LOCATION}`;
+  const segment = `\x18\x53\x80\x67\xff\x1f\x43\xb6\x75\xff\xa3\x86frames${tags}`;
+  return Buffer.from(`\x1a\x45\xdf\xa3\x80${segment}`, "latin1");
 }
 
 function waitForImage(image) {
@@ -62,19 +105,18 @@ test("files", async (suite) => {
 
   await suite.test("no photo is sent with its metadata, whatever its name", async (context) => {
     const [sender, , amara, id] = await openChat(context);
-    const location = "GPS 6.52 3.38";
-    const heif = Buffer.from(`\0\0\0\x18ftypheic\0\0\0\0mif1heic${location}`);
+    const heif = Buffer.from(`\0\0\0\x18ftypheic\0\0\0\0mif1heic${LOCATION}`);
     for (const [name, mimeType, buffer] of [
       ["photo.heic", "image/heic", heif],
       ["photo", "application/octet-stream", heif],
-      ["photo.dng", "application/octet-stream", Buffer.from(`II*\0${location}`)],
+      ["photo.dng", "application/octet-stream", Buffer.from(`II*\0${LOCATION}`)],
     ]) {
       await sender.reload();
       await chooseFile(sender, { name, mimeType, buffer });
       await sender.getByText("cannot remove its location").waitFor({ timeout: 10_000 });
       assert.equal(await sender.getByRole("button", { name: /^Remove / }).count(), 0);
     }
-    const buffer = Buffer.concat([await readFile(PHOTO_PATH), Buffer.from(location)]);
+    const buffer = Buffer.concat([await readFile(PHOTO_PATH), Buffer.from(LOCATION)]);
     await chooseFile(sender, { name: "photo", mimeType: "application/octet-stream", buffer });
     await sender.getByRole("button", { name: "Remove photo" }).waitFor();
     await clickButton(sender, "Send");
@@ -83,7 +125,7 @@ test("files", async (suite) => {
     await waitUntil("the photo is sent", async () => (await listMessages()).length);
     const [{ media_id }] = (await listMessages())[0].attachments;
     const response = await amara.sendRequest("GET", `/media/${media_id}`);
-    assert.ok(!(await response.text()).includes(location));
+    assert.ok(!(await response.text()).includes(LOCATION));
   });
 
   await suite.test(
@@ -148,6 +190,66 @@ test("files", async (suite) => {
       await page.locator(".profile .avatar img").waitFor({ state: "detached" });
     },
   );
+
+  /** Posts `file`, and returns its type and bytes as others get them. */
+  const postFile = async (page, user, file) => {
+    const listPosts = async () => (await user.callApi("GET", "/accounts/me/posts")).items;
+    await chooseFile(page, file);
+    await page.getByRole("button", { name: /^Remove / }).waitFor();
+    await submitText(page, file.name);
+    await waitUntil("the post is stored", async () => (await listPosts())[0]?.text === file.name);
+    const [{ media_id, content_type }] = (await listPosts())[0].attachments;
+    const response = await user.sendRequest("GET", `/media/${media_id}`);
+    return [content_type, Buffer.from(await response.arrayBuffer())];
+  };
+
+  await suite.test("an animated GIF keeps its frames, but no comment", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    const comment = Buffer.from([0x21, 0xfe, LOCATION.length, ...Buffer.from(LOCATION), 0]);
+    const file = { name: "a.gif", mimeType: "image/gif", buffer: buildGif(comment) };
+    assert.deepEqual(await postFile(page, amara, file), ["image/gif", buildGif()]);
+  });
+
+  await suite.test("a video loses its location, and keeps its frames", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    for (const [mimeType, buffer] of [
+      ["video/mp4", buildMp4()],
+      ["video/webm", buildWebm()],
+    ]) {
+      const [type, bytes] = await postFile(page, amara, {
+        name: mimeType.slice(6),
+        mimeType,
+        buffer,
+      });
+      assert.deepEqual([type, bytes.length], [mimeType, buffer.length]);
+      assert.ok(bytes.includes("frames") && !bytes.includes(LOCATION), bytes.toString("latin1"));
+    }
+  });
+
+  await suite.test("a damaged JPEG replaces no avatar, and is not attached", async (context) => {
+    const amara = await signUp("amara");
+    const page = await openScreen(context, amara, "feed");
+    await page.getByRole("heading", { name: "Feed" }).waitFor();
+    const jpeg = await page.screenshot({ type: "jpeg" });
+    const buffers = [
+      jpeg.subarray(0, Math.floor(jpeg.length / 2)),
+      Buffer.concat([jpeg.subarray(0, 3), Buffer.alloc(1000, 7)]),
+    ];
+    for (const screen of ["feed", "profile/me"]) {
+      for (const buffer of buffers) {
+        await page.goto(`${cluster.url}/#/${screen}`);
+        await page.reload();
+        await chooseFile(page, { name: "a.jpg", mimeType: "image/jpeg", buffer });
+        await page.getByText("That photo is damaged.").waitFor();
+        assert.equal(await page.getByRole("button", { name: "Remove photo" }).count(), 0);
+      }
+    }
+    assert.equal((await amara.callApi("GET", "/accounts/me")).avatar, undefined);
+    await chooseFile(page, { name: "a.jpg", mimeType: "image/jpeg", buffer: jpeg });
+    await waitForImage(page.locator(".profile .avatar img"));
+  });
 
   assert.deepEqual(violations, []);
 });

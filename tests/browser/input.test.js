@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { clickButton, clickLink, openTab, readMessages, submitText } from "./actions.js";
+import { clickButton, clickLink, goOffline, openTab, readMessages, submitText } from "./actions.js";
 import { startFixture } from "./fixture.js";
 import { saveScreenshot, waitUntil } from "./harness.js";
 
@@ -14,7 +14,7 @@ test("input", async (suite) => {
     await user.sendMessage(chatId, "stored");
     const page = await openScreen(context, user, `chat/${chatId}`);
     await readMessages(page, 1);
-    await page.context().setOffline(true);
+    await goOffline(page);
     for (const text of texts) await submitText(page, text);
     await clickLink(page, "Back");
     return page;

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { clickButton, clickLink, submitText } from "./actions.js";
+import { clickButton, clickLink, goOffline, submitText } from "./actions.js";
 import { NO_SERVICE_WORKER, UNAVAILABLE, startFixture } from "./fixture.js";
 import { waitUntil } from "./harness.js";
 
@@ -130,7 +130,7 @@ test("outages", async (suite) => {
     for (const title of titles) await amara.createConversation([], title);
     await page.reload();
     await page.locator("a.row").nth(4).waitFor();
-    await page.context().setOffline(true);
+    await goOffline(page);
     for (const title of titles) {
       await clickLink(page, title);
       await submitText(page, "queued");
@@ -161,7 +161,7 @@ test("outages", async (suite) => {
     await disableTimeouts(page);
     await page.reload();
     await page.getByRole("heading", { name: "Rafi" }).waitFor();
-    await page.context().setOffline(true);
+    await goOffline(page);
     const texts = ["first", "second", "third"];
     for (const text of texts) await submitText(page, text);
     await clickLink(page, "Back");

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { clickAndAnswer, clickButton, clickLink, readMessages, signIn } from "./actions.js";
 import { PASSWORD } from "./api-user.js";
 import { NO_SERVICE_WORKER, startFixture } from "./fixture.js";
-import { waitUntil } from "./harness.js";
+import { saveScreenshot, waitUntil } from "./harness.js";
 
 test("safety", async (suite) => {
   const { cluster, violations, signUp, openScreen } = await startFixture(suite, NO_SERVICE_WORKER);
@@ -29,6 +29,75 @@ test("safety", async (suite) => {
     await clickButton(otherPage, "Continue");
     await otherPage.getByRole("navigation").waitFor();
     await page.getByRole("button", { name: "Sign in" }).waitFor();
+  });
+
+  await suite.test("each account that may lack a recovery code is reminded", async (context) => {
+    const [amara, rafi] = [await signUp("amara"), await signUp("rafi")];
+    const body = { password: PASSWORD };
+    const { recovery_code } = await amara.callApi("POST", "/accounts/me/recovery-codes", body);
+    const page = await openScreen(context, rafi, "settings");
+    const signOut = async () => {
+      await page.evaluate(`location.hash = "#/profile/me"`);
+      await clickButton(page, "Sign out");
+    };
+    await page.getByLabel("Current password").fill(PASSWORD);
+    await page.getByLabel("New password").fill("battery staple");
+    await clickButton(page, "Change password");
+    await page.locator("#code-banner").waitFor();
+    await signOut();
+    await clickButton(page, "Recover an account");
+    await page.getByLabel("Recovery code").fill(recovery_code);
+    await signIn(page, amara.handle, "Set password", "battery staple");
+    await page.locator("code").waitFor();
+    await page.reload();
+    for (const { handle } of [amara, rafi]) {
+      await signIn(page, handle, "Sign in", "battery staple");
+      await page.locator("#code-banner").waitFor();
+      await signOut();
+    }
+  });
+
+  await suite.test("an invitation stays open through a sign-up", async (context) => {
+    const amara = await signUp("amara");
+    const chatId = await amara.createConversation([], "Market");
+    const { invite_token } = await amara.callApi("POST", `/conversations/${chatId}/invite`);
+    const page = await openScreen(context, { credentials: null }, `invite/${invite_token}`);
+    await signIn(page, "newcomer", "Create account");
+    await clickButton(page, "Join");
+    await page.getByRole("log").getByText("joined").waitFor();
+  });
+
+  await suite.test("a request stays one until its recipient decides", async (context) => {
+    const [amara, rafi, lena] = [await signUp("amara"), await signUp("rafi"), await signUp("lena")];
+    const chatIds = [];
+    for (const sender of [rafi, lena]) {
+      chatIds.push(await sender.createConversation([amara]));
+      await sender.sendMessage(chatIds.at(-1), `from ${sender.handle}`);
+    }
+    const getRow = (user, index) => user.callApi("GET", `/conversations/${chatIds[index]}`);
+    const page = await openScreen(context, amara, "chats");
+    await clickLink(page, `from ${rafi.handle}`);
+    await readMessages(page, 1);
+    await saveScreenshot(page, "request");
+    // Leaving a chat reports its read position at once.
+    await clickLink(page, "Members");
+    await page.getByRole("heading", { name: "Members" }).waitFor();
+    await clickButton(page, "Block");
+    await page.getByRole("heading", { name: "Chats" }).waitFor();
+    await page.locator(`#chat-${chatIds[0]}`).waitFor({ state: "detached" });
+
+    await clickLink(page, `from ${lena.handle}`);
+    await readMessages(page, 1);
+    await clickButton(page, "Hide chat");
+    await page.getByRole("heading", { name: "Chats" }).waitFor();
+    await lena.sendMessage(chatIds[1], "again");
+    await page.getByRole("link", { name: "again" }).getByText("Request").waitFor();
+    assert.equal((await getRow(lena, 1)).peer_read_sequence, 0);
+    await clickLink(page, "again");
+    await clickButton(page, "Accept");
+    await waitUntil("it is read", async () => (await getRow(lena, 1)).peer_read_sequence === 2);
+    const { state, read_sequence } = await getRow(amara, 0);
+    assert.deepEqual([state, read_sequence], ["hidden", 0]);
   });
 
   await suite.test("a request is accepted, muted, hidden and shown again", async (context) => {

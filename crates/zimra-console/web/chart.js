@@ -1,6 +1,6 @@
 // The latency chart: one dot for each measured request of the selected cell, and its handoffs.
 
-import { COLORS, drawDot, drawLabel, drawLine, resetCanvas } from "./canvas.js";
+import { COLORS, drawDot, drawLabel, drawLabels, drawLine, resetCanvas } from "./canvas.js";
 
 /** @import { Model } from "./model.js" */
 
@@ -33,16 +33,26 @@ export function drawChart(model) {
     drawLine(context, ends, COLORS.border);
     drawLabel(context, `${durationMs} ms`, { x: left / 2 - 6, y }, COLORS.muted);
   }
+  // On a narrow screen, the newer of two labels stays.
+  const labels = [];
   for (let ageUs = 0; ageUs <= windowUs; ageUs += TIME_TICK_US) {
     const anchor = { x: getX(nowUs - ageUs), y: bottom + 13 };
-    drawLabel(context, ageUs ? `−${ageUs / 1e6} s` : "now", anchor, COLORS.muted);
+    const text = ageUs ? `−${ageUs / 1e6} s` : "now";
+    labels.push({ text, anchor, color: COLORS.muted, rank: ageUs });
   }
   for (const { time_us, lease_number, is_planned } of handoffs) {
     const x = getX(time_us);
     const ends = [top - 4, bottom].map((y) => ({ x, y }));
     drawLine(context, ends, COLORS.owner, { opacity: 0.8, isDashed: !is_planned });
-    drawLabel(context, `lease ${lease_number}`, { x, y: top - 13 }, COLORS.owner);
+    const anchor = { x, y: top - 13 };
+    labels.push({
+      text: `lease ${lease_number}`,
+      anchor,
+      color: COLORS.owner,
+      rank: nowUs - time_us,
+    });
   }
+  drawLabels(context, labels);
   for (const { kind, start_us, duration_us, is_success } of samples) {
     const point = { x: getX(start_us), y: getY(duration_us / 1e3) };
     drawDot(context, point, 2, is_success ? KIND_COLORS[kind] : COLORS.failure, 0.85);

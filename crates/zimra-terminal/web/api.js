@@ -1,7 +1,7 @@
 // Calls of the HTTP API, and their retry rule.
 
 import {Emitter} from "./dom.js";
-import {describeProblem} from "./errors.js";
+import {describeLongDelay, describeProblem} from "./errors.js";
 import {enqueueRetry} from "./request-queue.js";
 import {credentials, sessionSignal} from "./session.js";
 
@@ -31,8 +31,9 @@ export class ApiError extends Error {
 		this.isSuspension = problem.code === "suspended" && !problem.field;
 		// A suspension can end, so screens wait for that. What the user writes meanwhile is refused.
 		const awaitsReinstatement = this.isSuspension && method !== "POST";
-		// The quota of files lasts for hours.
-		const isRateLimited = problem.status === 429 && problem.field !== "byte_count";
+		// The quota of files lasts for hours, and that of reports for over one.
+		const isQuota = problem.field === "byte_count" || !!describeLongDelay(problem);
+		const isRateLimited = problem.status === 429 && (method === "GET" || !isQuota);
 		this.isRetryable = isRateLimited || problem.status >= 500 || awaitsReinstatement;
 		this.retryAfterMs = problem.retry_after_ms ?? 0;
 	}

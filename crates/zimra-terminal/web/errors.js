@@ -14,6 +14,9 @@ const TEXTS_BY_CODE = {
 	outside_coverage: "Zimra does not cover your location.",
 	undecodable_photo:
 		"This browser cannot open that photo, and so cannot remove its location. Save it as JPEG.",
+	damaged_photo: "That photo is damaged.",
+	unsupported_video: "Zimra cannot read that video, and so cannot remove its location.",
+	empty_recording: "The recording is too short.",
 	rate_limited: "Too many attempts. Wait a moment, and try again.",
 	outcome_unknown: "That may not have been saved. Try again.",
 };
@@ -45,11 +48,22 @@ const RULES_BY_FIELD = {
 	member_ids: "Name at least one other person, and at most 1,023.",
 };
 
+/**
+ * Describes a rate limit that lasts for over a minute.
+ * @param {Problem} problem
+ */
+export function describeLongDelay({code, retry_after_ms = 0}) {
+	const minutes = Math.ceil(retry_after_ms / 60_000);
+	if (code === "rate_limited" && minutes > 1)
+		return `Too many attempts. Try again in ${minutes} minutes.`;
+}
+
 /** @param {Problem} problem */
-export function describeProblem({code, field = ""}) {
+export function describeProblem(problem) {
+	const {code, field = ""} = problem;
 	const isInvalid = code === "invalid_request" || code === "too_large";
 	const text = isInvalid
 		? (RULES_BY_FIELD[field] ?? "That is not possible.")
-		: (TEXTS_BY_FIELD[`${code} ${field}`] ?? TEXTS_BY_CODE[code]);
+		: (TEXTS_BY_FIELD[`${code} ${field}`] ?? describeLongDelay(problem) ?? TEXTS_BY_CODE[code]);
 	return text ?? "Zimra is busy. Try again in a moment.";
 }

@@ -2,7 +2,7 @@
 
 import {ApiError, callApi, loadResource, retryCall} from "./api.js";
 import {Emitter} from "./dom.js";
-import {sessionSignal} from "./session.js";
+import {credentials, sessionSignal} from "./session.js";
 
 /** The service worker keeps the cache of this name. */
 const CACHE_NAME = "zimra.files";
@@ -22,18 +22,32 @@ let lastDownload = Promise.resolve();
 let capabilities;
 
 /**
- * Keeps a file for an entry of the outbox, also across reloads.
- * @param {PreparedFile} file
+ * Keeps a file for a draft or an entry of the outbox, also across reloads.
+ * @param {PreparedFile & {key: string}} file
  * @returns {Promise<StoredFile>}
  */
 export async function storeFile({key, blob, details}) {
-	await (await caches.open(CACHE_NAME)).put(`/${key}`, new Response(blob));
+	const headers = {"Session-Id": `${credentials?.session_id}`};
+	await (await caches.open(CACHE_NAME)).put(`/${key}`, new Response(blob, {headers}));
 	return {key, type: blob.type, details};
 }
 
 /** @param {StoredFile} file */
 export async function removeStoredFile({key}) {
 	await (await caches.open(CACHE_NAME)).delete(`/${key}`);
+}
+
+/**
+ * Erases the stored files, except those of `listKeys()` and those that a draft of `sessionId` may have.
+ * @param {() => string[]} listKeys
+ * @param {string} [sessionId]
+ */
+export async function eraseUnusedFiles(listKeys, sessionId) {
+	const cache = await globalThis.caches?.open(CACHE_NAME);
+	for (const request of (await cache?.keys()) ?? []) {
+		if ((await cache.match(request))?.headers.get("Session-Id") === sessionId) continue;
+		if (!listKeys().some(key => request.url.endsWith(key))) await cache.delete(request);
+	}
 }
 
 /**
@@ -46,17 +60,18 @@ export async function uploadStoredFiles(files, purpose) {
 	for (const {key, details} of files) {
 		const blob = await (await caches.match(`/${key}`, {cacheName: CACHE_NAME}))?.blob();
 		if (!blob) throw new ApiError({status: 404, code: "not_found"});
-		attachments.push({media_id: await uploadFile({key, blob, details}, purpose), ...details});
+		attachments.push({media_id: await uploadFile(key, blob, purpose), ...details});
 	}
 	return attachments;
 }
 
 /**
  * Makes one attempt, which continues the earlier ones. Returns the media id.
- * @param {PreparedFile} file
+ * @param {string} key
+ * @param {Blob} blob
  * @param {string} purpose
  */
-export async function uploadFile({key, blob}, purpose) {
+async function uploadFile(key, blob, purpose) {
 	/** @type {Capabilities} */
 	const {content_types} = await (capabilities ??= loadResource("/capabilities"));
 	const content_type = content_types.find(type => blob.type.startsWith(type)) ?? content_types[0];

@@ -141,11 +141,11 @@ function applyEvent({name, data}) {
 	if (data.deleted_sequence) messageDeleted.emit(data);
 	const applyData = {read: applyRead, message: applyMessage, peer_position: applyPositions}[name];
 	const isApplied = conversation && applyData?.(conversation, data);
-	// Not awaited, so that one unreachable conversation delays no other.
 	// Reading or answering a request accepts it, and a record shows a hidden conversation again.
 	const isOwn = name === "read" || isOwnAccount(data.sender_id);
-	if (conversation?.state === "request" && isOwn) conversation.state = "active";
-	if (!isApplied || conversation.state === "hidden") loadConversation(data.conversation_id);
+	// Not awaited, so that one unreachable conversation delays no other.
+	if (!isApplied || conversation.state === "hidden" || (conversation.state === "request" && isOwn))
+		loadConversation(data.conversation_id);
 	inboxChanged.emit();
 }
 
@@ -200,13 +200,16 @@ function applyPositions(conversation, {delivered_sequence = 0, read_sequence = 0
  * @param {Partial<Conversation>} previous From before the request. A recovery can lower its numbers.
  */
 function mergeConversation(update, previous) {
-	const {conversation_id, kind, title, peer, members} = update;
+	const {conversation_id, kind, title, peer, members, state} = update;
 	const known = conversations.get(conversation_id) ?? update;
 	const isOvertaken =
 		known.last_sequence > Math.max(update.last_sequence, previous.last_sequence ?? 0) ||
 		known.read_sequence > Math.max(update.read_sequence, previous.read_sequence ?? 0);
 	const {peer_delivered_sequence: delivered_sequence, peer_read_sequence: read_sequence} = known;
 	applyPositions(update, {delivered_sequence, read_sequence});
-	conversations.set(conversation_id, isOvertaken ? {...known, kind, title, peer, members} : update);
+	conversations.set(
+		conversation_id,
+		isOvertaken ? {...known, kind, title, peer, members, state} : update,
+	);
 	if (isOvertaken) setTimeout(loadConversation, RELOAD_DELAY_MS, conversation_id);
 }

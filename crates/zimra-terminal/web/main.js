@@ -13,9 +13,16 @@ import {
 } from "./outbox.js";
 import {reportDeliveries} from "./positions.js";
 import {keepScrollPosition, recordVisit} from "./scroll.js";
-import {credentials, replaceCredentials, sessionSignal, showCodeReminder} from "./session.js";
-import {handleRevocation, sendRevocations, watchDeletions} from "./sign-out.js";
+import {
+	credentials,
+	moveCodeReminder,
+	replaceCredentials,
+	sessionSignal,
+	showCodeReminder,
+} from "./session.js";
+import {eraseOrphanedFiles, handleRevocation, sendRevocations, watchDeletions} from "./sign-out.js";
 import {findView, loadView, preloadViews} from "./view-loader.js";
+import {showChanges} from "./views/changes.js";
 import {renderList} from "./views/components.js";
 import {renderSignIn} from "./views/sign-in.js";
 
@@ -89,6 +96,7 @@ function showUnreadCount() {
 async function refreshAccountId(stored) {
 	const {account_id, handle} = await loadResource("/accounts/me");
 	migrateOutbox(account_id, handle);
+	for (const name of [`@${handle}`, stored.account_id]) moveCodeReminder(name, account_id);
 	if (account_id !== stored.account_id) replaceCredentials({...stored, account_id});
 }
 
@@ -105,6 +113,7 @@ addEventListener("unhandledrejection", event => {
 
 sendRevocations();
 watchDeletions();
+eraseOrphanedFiles();
 if (credentials) {
 	sessionSignal.addEventListener("abort", showSignIn);
 	addEventListener("hashchange", showScreen, {signal: sessionSignal});
@@ -113,6 +122,7 @@ if (credentials) {
 	connectivityChanged.addListener(showConnectivity, sessionSignal);
 	showScreen();
 	showCodeReminder();
+	showChanges();
 	reportDeliveries();
 	followEvents();
 	notificationsLoaded.addListener(({unread_count}) => {
@@ -125,5 +135,7 @@ if (credentials) {
 	preloadViews().then(registerServiceWorker);
 } else {
 	showSignIn();
+	// Back leaves the form of a recovery.
+	addEventListener("popstate", showSignIn);
 	registerServiceWorker();
 }

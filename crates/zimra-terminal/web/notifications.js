@@ -6,6 +6,8 @@ import {loadInbox} from "./inbox.js";
 import {sessionSignal} from "./session.js";
 import {eventReceived} from "./shared-stream.js";
 
+const REFRESH_INTERVAL_MS = 10_000;
+
 /** @type {Emitter<NotificationList>} */
 export const notificationsLoaded = new Emitter();
 
@@ -29,6 +31,13 @@ export async function loadNotifications(rank = 0) {
 /** The stream starts at the inbox's cursor, so it misses nothing after a later load. */
 export async function followNotifications() {
 	eventReceived.addListener(({name}) => name.startsWith("notification") && loadNotifications());
+	// No event reports that a deletion or a block has removed an item.
+	let hasUnread = false;
+	notificationsLoaded.addListener(page => (hasUnread = page.unread_count > 0));
+	setInterval(() => {
+		const isShown = hasUnread || location.hash === "#/notifications";
+		if (isShown && !document.hidden) loadNotifications(MAX_RANK);
+	}, REFRESH_INTERVAL_MS);
 	await loadInbox();
 	await loadNotifications(MAX_RANK);
 }

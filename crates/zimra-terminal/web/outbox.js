@@ -1,11 +1,13 @@
-// Posts and messages that wait for an acknowledgement.
+// The writes that wait for an acknowledgement: posts, messages and changes. A change is any other
+// write, such as an edit, a like or a setting, and has a `method`.
 //
 // An entry is stored with its idempotency key before it is sent, and removed only after it is
 // acknowledged. So a reload, a lost reply or a second tab neither loses nor duplicates it. Any tab
 // sends the oldest entry of a target. That needs no lock, which a frozen tab would keep.
 
-import {ApiError, callApi, generateKey, retryCall} from "./api.js";
+import {ApiError, callApi, generateKey, ignoreNotFound, retryCall} from "./api.js";
 import {Emitter, showToast} from "./dom.js";
+import {getDraft, listDraftUrls, updateDraft} from "./drafts.js";
 import {removeStoredFile, uploadStoredFiles} from "./files.js";
 import {enqueueSend} from "./request-queue.js";
 import {DRAFT_PREFIX, credentials, sessionSignal} from "./session.js";
@@ -15,10 +17,14 @@ import {StoredMap} from "./storage.js";
 /** An entry's own tab has normally sent it by then. */
 const TAKEOVER_DELAY_MS = 3000;
 const REPLY_KEY = "zimra.reply";
+/** Changes are apart, because a tab of version 0.6.0 would send them with `POST`. */
+const STORE_NAMES = ["outbox", "changes"];
 
 export const outboxChanged = new Emitter();
 /** @type {Emitter<Post | Message>} The result may have been deleted since. */
 export const entryAcknowledged = new Emitter();
+/** @type {Emitter<OutboxEntry & {result?: any}>} One that another tab has sent lacks `result`. */
+export const changeAcknowledged = new Emitter();
 
 const ownerId = `${credentials?.account_id}`;
 const entries = openOutbox(ownerId);
@@ -28,13 +34,28 @@ const flushingTargets = new Set();
 /** By key, the changed entries for which the storage had no space. */
 const unstoredEntries = new Map();
 
-/** @param {string} [path] Filters the entries, which are oldest first. */
-export function listEntries(path) {
+/** Returns all entries, oldest first. */
+export function listWrites() {
 	return entries
 		.values()
 		.map(entry => unstoredEntries.get(entry.key) ?? entry)
-		.filter(entry => path === undefined || entry.path === path)
 		.sort((first, second) => (first.position ?? 0) - (second.position ?? 0));
+}
+
+/** @param {string} [path] Filters the posts and messages. */
+export function listEntries(path) {
+	return listWrites().filter(entry => !entry.method && (!path || entry.path === path));
+}
+
+/** @param {string} [path] Filters the changes that are not refused. */
+export function listChanges(path) {
+	return listWrites().filter(it => it.method && !it.refusal && (!path || it.path === path));
+}
+
+/** Returns the keys of the files in the outboxes of all accounts. */
+export function listFileKeys() {
+	const writes = STORE_NAMES.flatMap(name => new StoredMap(name).values());
+	return writes.flatMap((/** @type {OutboxEntry} */ it) => it.files ?? []).map(it => it.key);
 }
 
 export function listRefusedMessages() {
@@ -43,16 +64,38 @@ export function listRefusedMessages() {
 
 /** @param {Write} write */
 export function enqueueWrite(write) {
-	storeEntry({key: generateKey(), ...write, position: (listEntries().at(-1)?.position ?? 0) + 1});
+	storeEntry({key: generateKey(), ...write, position: (listWrites().at(-1)?.position ?? 0) + 1});
 	flushTarget(write, 0, true);
+}
+
+/**
+ * Returns whether the change was saved, once it is acknowledged or refused. It replaces the refused
+ * changes of the same fields.
+ * @type {SendChange}
+ */
+export function sendChange(label, method, path, body, files) {
+	const [key, controller] = [generateKey(), new AbortController()];
+	enqueueWrite({key, label, method, path, body, files});
+	for (const it of listWrites()) {
+		const isReplaced = Object.keys(it.body ?? {}).every(name => name in Object(body));
+		if (it.refusal && it.path === path && method !== "POST" && isReplaced) removeEntry(it.key);
+	}
+	return new Promise(resolve =>
+		outboxChanged.addListener(() => {
+			const entry = listWrites().find(it => it.key === key);
+			if (entry && !entry.refusal) return;
+			controller.abort();
+			resolve(!entry);
+		}, controller.signal),
+	);
 }
 
 /**
  * Keeps the key at first, because an attempt before the refusal may have been stored.
  * @param {OutboxEntry} entry
  */
-export function retryEntry({key, path, body, files}) {
-	enqueueWrite({key, path, body, files, nextKey: generateKey()});
+export function retryEntry(entry) {
+	enqueueWrite({...entry, refusal: undefined, nextKey: generateKey()});
 }
 
 /** @param {string} key */
@@ -60,24 +103,29 @@ export function removeEntry(key) {
 	const files = entries.get(key)?.files ?? [];
 	entries.delete(key);
 	// An entry that has got a new key keeps its files.
-	const usedKeys = entries.values().flatMap(entry => entry.files?.map(file => file.key));
-	files.filter(file => !usedKeys.includes(file.key)).forEach(removeStoredFile);
+	files.filter(file => !listFileKeys().includes(file.key)).forEach(removeStoredFile);
 	outboxChanged.emit();
 }
 
+/** Leaves the entries' files to `eraseUnusedFiles`. */
 export function clearOutbox(id = ownerId) {
-	const outbox = openOutbox(id);
-	outbox.values().forEach(entry => entry.files?.forEach(removeStoredFile));
-	outbox.clear();
+	openOutbox(id).clear();
 	owners.delete(id);
 }
 
 /**
  * @param {string} id An account's id.
- * @returns {StoredMap<OutboxEntry>}
+ * @returns {Pick<StoredMap<OutboxEntry>, "get" | "set" | "delete" | "clear" | "values">}
  */
 export function openOutbox(id) {
-	return new StoredMap(`outbox.${id}`);
+	const stores = STORE_NAMES.map(name => new StoredMap(`${name}.${id}`));
+	return {
+		get: key => stores[0].get(key) ?? stores[1].get(key),
+		set: (key, entry) => stores[entry.method ? 1 : 0].set(key, entry),
+		delete: key => stores.forEach(store => store.delete(key)),
+		clear: () => stores.forEach(store => store.clear()),
+		values: () => stores.flatMap(store => store.values()),
+	};
 }
 
 /**
@@ -100,7 +148,9 @@ export function migrateOutbox(account_id, handle) {
 
 /** Sends the entries of earlier pages and other tabs. */
 export function resumeOutbox() {
-	addEventListener("storage", ({key, newValue}) => {
+	addEventListener("storage", ({key, oldValue, newValue}) => {
+		const change = key?.startsWith("zimra.changes.") && !newValue && JSON.parse(`${oldValue}`);
+		if (change && !change.refusal && !change.nextKey) changeAcknowledged.emit(change);
 		if (key === REPLY_KEY && newValue) entryAcknowledged.emit(JSON.parse(newValue));
 		outboxChanged.emit();
 		setTimeout(flushTargets, TAKEOVER_DELAY_MS, 1);
@@ -113,19 +163,27 @@ export function resumeOutbox() {
 
 function flushTargets(rank = 0) {
 	outboxChanged.emit();
-	listEntries().forEach(entry => flushTarget(entry, rank));
+	listWrites().forEach(entry => flushTarget(entry, rank));
 }
 
 /** Drafts become refused entries if their session ends, or a restore changes their screen's id. */
 function migrateDrafts(isRevoked = false) {
 	const ownerKey = `${DRAFT_PREFIX}owner`;
 	const isRestored = (sessionStorage[ownerKey] ?? ownerId) !== ownerId;
-	for (const [name, text] of Object.entries(sessionStorage)) {
-		const [, screen, id] = name.split("/");
-		if (!text || !(isRevoked ? screen : isRestored && id)) continue;
+	for (const url of listDraftUrls()) {
+		const [[, screen, id], draft] = [url.split("/"), getDraft(url)];
+		if (!isRevoked && !(isRestored && id)) continue;
 		const [path, reply_to] = screen === "chat" ? [`/conversations/${id}/messages`] : ["/posts", id];
-		enqueueWrite({path, body: {text, reply_to}, refusal: "It was a draft."});
-		sessionStorage.removeItem(name);
+		const [{text, edit}, refusal] = [draft, "It was a draft."];
+		const files = draft.files.filter(file => file.details);
+		// A restore can give the number of the quoted message to another.
+		const body = {text, reply_to, reply_to_sequence: isRevoked ? draft.quotedSequence : undefined};
+		if (text || files.length) enqueueWrite({path, body, files, refusal});
+		if (edit) {
+			const change = {label: "Edit", method: "PATCH", path: `${path}/${edit.sequence}`};
+			enqueueWrite({...change, body: {text: edit.text}, refusal});
+		}
+		updateDraft(url, {text: "", files: [], quotedSequence: undefined, edit: undefined});
 	}
 	sessionStorage[ownerKey] = ownerId;
 }
@@ -148,12 +206,12 @@ function updateEntry(entry) {
 }
 
 /**
- * A target is a conversation, a thread or the user's posts. Each can be in another cell. Its
- * entries with files are a target of their own, so no text waits for an upload.
+ * A target is a conversation, a post, an account, a thread or the user's posts. Each can be in another
+ * cell. Its posts or messages with files are a target of their own, so no text waits for an upload.
  * @param {Write} write
  */
-function getTarget({path, body, files}) {
-	return `${path}/${body.reply_to}/${!!files?.length}`;
+function getTarget({method, path, body, files}) {
+	return `${path.split("/")[2] ?? path}/${body?.reply_to}/${!method && !!files?.length}`;
 }
 
 /** @param {OutboxEntry} entry A post has none. */
@@ -163,7 +221,7 @@ export function getConversationId({path}) {
 
 /** @param {string} target */
 function findUnsentEntry(target) {
-	return listEntries().find(entry => !entry.refusal && getTarget(entry) === target);
+	return listWrites().find(entry => !entry.refusal && getTarget(entry) === target);
 }
 
 /**
@@ -187,20 +245,17 @@ async function flushTarget(write, rank = 0, isNew = false) {
 async function sendNextEntry(target) {
 	const entry = findUnsentEntry(target);
 	if (!entry) return;
-	const {key, path, body, nextKey} = entry;
-	const conversationId = getConversationId(entry);
+	const {key, method, body, nextKey} = entry;
 	sessionSignal.throwIfAborted();
 	try {
-		const purpose = conversationId ? "message" : "post";
-		const attachments = entry.files?.length
-			? await uploadStoredFiles(entry.files, purpose)
-			: undefined;
+		const result = await sendRequest(entry);
 		if (!entries.get(key)) return;
-		const result = await callApi("POST", path, {...body, attachments}, {key});
-		if (!entries.get(key)) return;
+		if (method) changeAcknowledged.emit({...entry, result});
 		removeEntry(key);
+		if (method) return;
 		entryAcknowledged.emit(result);
-		if (body.reply_to) localStorage[REPLY_KEY] = JSON.stringify(result, ["post_id", "reply_to"]);
+		if (body?.reply_to || body?.repost_of)
+			localStorage[REPLY_KEY] = JSON.stringify(result, ["post_id", "reply_to", "repost_of"]);
 		delete localStorage[REPLY_KEY];
 	} catch (error) {
 		// With a revoked token, the entry waits for the next sign-in.
@@ -214,6 +269,21 @@ async function sendNextEntry(target) {
 		}
 		updateEntry({...entry, refusal: error.message});
 		// The entry itself may be on another screen.
-		showToast(`A ${conversationId ? "message" : "post"} could not be sent.`);
+		if (!method) showToast(`A ${getConversationId(entry) ? "message" : "post"} could not be sent.`);
 	}
+}
+
+/** @param {OutboxEntry} entry The only change with a file is that of the avatar. */
+async function sendRequest(entry) {
+	const {key, method, path, files} = entry;
+	/** @type {object | undefined} */
+	let body = entry.body;
+	if (files?.length) {
+		const purpose = method ? "avatar" : getConversationId(entry) ? "message" : "post";
+		const attachments = await uploadStoredFiles(files, purpose);
+		body = method ? {media_id: attachments[0].media_id} : {...body, attachments};
+	}
+	if (!entries.get(key)) return;
+	const request = callApi(method ?? "POST", path, body, {key});
+	return method === "DELETE" ? request.catch(ignoreNotFound) : request;
 }

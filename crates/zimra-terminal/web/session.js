@@ -1,8 +1,11 @@
 // The credentials of this browser. They are fixed for the life of the page: a change reloads it.
 
+import {StoredMap} from "./storage.js";
+
 const STORAGE_KEY = "zimra.credentials";
 const NOTICE_KEY = "zimra.sign-out-notice";
-const REMINDER_KEY = "zimra.code-reminder";
+/** Version 0.6.0 kept the id of one account there. */
+const OLD_REMINDER_KEY = "zimra.code-reminder";
 const storedText = localStorage.getItem(STORAGE_KEY);
 const controller = new AbortController();
 
@@ -13,6 +16,9 @@ export const sessionSignal = controller.signal;
 /** What the sign-in screen says about the end of the last session. */
 export const signOutNotice = localStorage.getItem(NOTICE_KEY);
 export const DRAFT_PREFIX = `zimra.draft.${credentials?.session_id}.`;
+
+/** @type {StoredMap<true>} The accounts that may lack a recovery code, by id or by `@handle`. */
+export const codeReminders = new StoredMap("code-reminder");
 
 /**
  * @param {Credentials | null} value
@@ -32,18 +38,25 @@ export function isOwnAccount(accountId) {
 	return accountId === credentials?.account_id;
 }
 
+export function showCodeReminder() {
+	const isDue = !sessionSignal.aborted && codeReminders.get(`${credentials?.account_id}`);
+	document.getElementById("code-banner")?.toggleAttribute("hidden", !isDue);
+}
+
 /**
- * Reminds an account to create a recovery code.
- * @param {string} [accountId] Without it, the reminder ends.
+ * Gives the reminder of `name`, if there is one, to `accountId`.
+ * @param {string} name
+ * @param {string} accountId
  */
-export function setCodeReminder(accountId = "") {
-	localStorage.setItem(REMINDER_KEY, accountId);
+export function moveCodeReminder(name, accountId) {
+	if (name === accountId || !codeReminders.get(name)) return;
+	codeReminders.delete(name);
+	codeReminders.set(accountId, true);
 	showCodeReminder();
 }
 
-export function showCodeReminder() {
-	const isDue = !sessionSignal.aborted && isOwnAccount(localStorage.getItem(REMINDER_KEY) ?? "");
-	document.getElementById("code-banner")?.toggleAttribute("hidden", !isDue);
+export function isInvitationOpen() {
+	return location.hash.startsWith("#/invite/");
 }
 
 function isObsolete() {
@@ -58,8 +71,14 @@ function endSession() {
 		sessionStorage.clear();
 		globalThis.caches?.delete("zimra.push");
 	}
-	location.replace("/");
+	// A link stays open through a sign-in. Any other screen may be private to the previous user.
+	if (isInvitationOpen() || (!credentials && location.hash)) location.reload();
+	else location.replace("/");
 }
+
+const remindedId = localStorage.getItem(OLD_REMINDER_KEY);
+localStorage.removeItem(OLD_REMINDER_KEY);
+if (remindedId) codeReminders.set(remindedId, true);
 
 // A session may have ended while this tab was at another address.
 for (const key of Object.keys(sessionStorage)) {

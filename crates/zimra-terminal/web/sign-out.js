@@ -1,7 +1,9 @@
 // Disposes of an ended session's token and unsent entries.
 
 import {callApi, retryCall} from "./api.js";
-import {clearOutbox, listEntries, openOutbox} from "./outbox.js";
+import {listDraftUrls} from "./drafts.js";
+import {eraseUnusedFiles} from "./files.js";
+import {clearOutbox, listFileKeys, listWrites, openOutbox} from "./outbox.js";
 import {credentials, isOwnAccount, replaceCredentials} from "./session.js";
 import {StoredMap} from "./storage.js";
 
@@ -16,17 +18,22 @@ const revokedSessions = new StoredMap("revoked");
 
 /** The token leaves this device at once. Its revocation is repeated until it is acknowledged. */
 export async function signOut() {
-	const question = "Your unsent posts and messages will be discarded. Sign out?";
-	const hasDraft = Object.entries(sessionStorage).some(
-		([name, text]) => text && name.includes("/"),
-	);
-	if (!credentials || ((hasDraft || listEntries().length) && !confirm(question))) return;
+	const question = "Your unsent posts, messages and changes will be discarded. Sign out?";
+	const hasInput = listDraftUrls().length || listWrites().length;
+	if (!credentials || (hasInput && !confirm(question))) return;
 	const {session_id} = credentials;
 	const token = await deriveRevocationToken(credentials.token);
 	clearOutbox();
+	// The reload would interrupt this. If it fails, the next page repeats it.
+	await eraseUnusedFiles(listFileKeys).catch(() => {});
 	pendingRevocations.set(session_id, {session_id, token});
 	sendRevocations();
 	replaceCredentials(null);
+}
+
+/** Erases the files that ended sessions have left outside the outboxes. */
+export function eraseOrphanedFiles() {
+	return eraseUnusedFiles(listFileKeys, credentials?.session_id);
 }
 
 /** Includes those of earlier pages. */
@@ -54,10 +61,7 @@ export function handleRevocation(isAccountDeleted) {
 	}
 	const notice =
 		"You were signed out. Your unsent posts and messages are sent when you sign in, if the account still exists.";
-	replaceCredentials(
-		null,
-		listEntries().length ? notice : "You were signed out on another device.",
-	);
+	replaceCredentials(null, listWrites().length ? notice : "You were signed out on another device.");
 }
 
 /** Discards the unsent entries of revoked sessions once a 401 names their account's deletion. */
@@ -71,6 +75,7 @@ export function watchDeletions() {
 			if (!error.isAccountDeleted) return;
 			clearOutbox(account_id);
 			revokedSessions.delete(account_id);
+			return eraseOrphanedFiles();
 		});
 	}
 	if (revokedSessions.values().length) setTimeout(watchDeletions, DELETION_CHECK_INTERVAL_MS);

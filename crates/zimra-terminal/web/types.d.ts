@@ -61,7 +61,8 @@ type ReferencedPost = Omit<Post, "reply_to"> & {is_truncated: boolean};
 
 type PostCounts = {like_count: number; repost_count: number; reply_count: number; version: number};
 
-type LikeChange = {post_id: string; liked: boolean; created_at: string};
+/** A like, its removal or a repost by the user. */
+type Act = {targetId: string; isSet: boolean; repostId?: string; time: number};
 
 interface NotificationItem {
 	sequence: number;
@@ -97,13 +98,25 @@ interface Upload {
 
 type Capabilities = {content_types: string[]};
 
-/** `key` is the idempotency key of the upload. */
-type PreparedFile = {key: string; blob: Blob; details: FileDetails};
+type PreparedFile = {blob: Blob; details: FileDetails};
 
-/** A file of the outbox, whose bytes are in the browser's cache. */
-type StoredFile = {key: string; type: string; details: FileDetails};
+/**
+ * A file of a draft or of the outbox, whose bytes are in the browser's cache. `key` is the idempotency
+ * key of its upload. In a draft, it lacks `details` until it is stored.
+ */
+type StoredFile = {key: string; type: string; details?: FileDetails};
 
-type PrepareFile = (source: Blob, maxEdgePx?: number) => Promise<PreparedFile>;
+type SaveFile = (file: PreparedFile) => Promise<void>;
+
+type PrepareFile = (source: File, maxEdgePx?: number) => Promise<PreparedFile>;
+
+/** What the user has composed on a screen. An `edit` covers the other parts until it ends. */
+interface Draft {
+	text: string;
+	files: StoredFile[];
+	quotedSequence?: number;
+	edit?: {sequence: number; text: string; hasFiles: boolean};
+}
 
 type RenderFileButton = (
 	label: string,
@@ -161,14 +174,23 @@ interface Message {
 	reactions?: Reaction[];
 }
 
-/** A post or message that no satellite has acknowledged yet. */
+/** A write that no satellite has acknowledged yet. */
 interface OutboxEntry {
 	key: string;
 	/** Orders the entries, whatever the device's clock does. Version 0.3.0 stored none. */
 	position?: number;
+	/** A post or message has neither this nor `label`. */
+	method?: string;
+	/** Names a change for the user. */
+	label?: string;
 	path: string;
-	body: {
-		text: string;
+	body?: {
+		text?: string;
+		title?: string;
+		display_name?: string;
+		bio?: string;
+		comment?: string;
+		emoji?: string;
 		reply_to?: string;
 		repost_of?: string;
 		reply_to_sequence?: number;
@@ -181,6 +203,14 @@ interface OutboxEntry {
 	/** Why the write was refused permanently. */
 	refusal?: string;
 }
+
+type SendChange = (
+	label: string,
+	method: string,
+	path: string,
+	body?: object,
+	files?: StoredFile[],
+) => Promise<boolean>;
 
 /** An entry that may lack its key. */
 type Write = Omit<OutboxEntry, "key"> & {key?: string};
@@ -230,13 +260,14 @@ interface BubbleState {
 	isEditable: boolean;
 	isDeletable: boolean;
 	hasPicker: boolean;
+	hasUnsentChange: boolean;
+	canWrite: boolean;
 }
 
 interface BubbleActions {
 	startReply(message: Message): void;
 	startEdit(message: Message): void;
 	togglePicker(sequence: number): void;
-	addRecord(record: Message): void;
 }
 
 interface RequestOptions {
@@ -290,8 +321,8 @@ type RenderForm = (
 type RenderComposer = (
 	placeholder: string,
 	buttonLabel: string,
-	handleText: (text: string, files?: StoredFile[]) => void,
-	acceptsEmptyText?: () => boolean,
+	signal: AbortSignal,
+	handleDraft: (draft: Draft) => unknown,
 ) => HTMLFormElement;
 
 type RenderPendingEntries = (
@@ -307,15 +338,11 @@ type AppendPage = <T>(
 	signal: AbortSignal,
 ) => Promise<void>;
 
-type AppendItems = <T>(
-	list: HTMLElement,
+type LoadPosts = (
 	path: string,
-	renderItem: (item: T) => Node,
+	minCount: number,
 	signal: AbortSignal,
-	page: List<T>,
-) => void;
-
-type LoadPosts = (path: string, minCount: number, signal: AbortSignal) => Promise<Feed | undefined>;
+) => Promise<Feed | null | undefined>;
 
 type CallApi = (
 	method: string,
@@ -334,8 +361,9 @@ type RenderAvatar = (name: string, colourSeed: string) => HTMLElement;
 
 type RenderActions = (
 	profile: Profile,
-	changeProfile: ChangeProfile,
+	arePostsHidden: boolean,
 	signal: AbortSignal,
+	loadCard: () => Promise<void>,
 ) => HTMLElement;
 
 type RenderBubble = (
@@ -366,9 +394,6 @@ type ScrollPosition = {itemId: string; topPx: number; itemCount: number};
 /** The lowest `rank` goes first. */
 type EnqueueCall = <T>(call: () => Promise<T>, rank?: number) => Promise<T>;
 
-/** Makes a write, and loads the profile again. */
-type ChangeProfile = (method: string, path: string, body?: object) => Promise<void>;
-
 type Connectivity = "online" | "offline" | "suspended";
 
 /** Builds the elements of a screen. `signal` aborts when the user leaves it. */
@@ -379,3 +404,8 @@ declare const FILES: {version: string; paths: string[]};
 
 type UrlPolicy = {createScriptURL: (url: string) => string};
 declare var trustedTypes: {createPolicy(name: string, rules: UrlPolicy): UrlPolicy} | undefined;
+
+type Bytes = Uint8Array<ArrayBuffer>;
+
+/** A box of an MP4 file. Its header is at `offset`, and its content between `start` and `end`. */
+type Box = {name: string; offset: number; start: number; end: number};

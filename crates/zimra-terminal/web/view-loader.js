@@ -1,12 +1,12 @@
-// Loads the screens' modules. Only the feed is part of the first load.
+// Loads the screens' modules. Only the first screen's are part of the first load.
 
 import {connectivityChanged, loadResource, waitForRetry} from "./api.js";
-import {renderFeed} from "./views/feed.js";
 
 const RELOAD_DELAY_MS = 2000;
 
 /** @type {Map<string, () => Promise<View>>} By the name in the URL's fragment. */
 const IMPORTS = new Map([
+	["feed", async () => (await import("./views/feed.js")).renderFeed],
 	["post", async () => (await import("./views/thread.js")).renderThread],
 	["chats", async () => (await import("./views/chats.js")).renderChats],
 	["chat", async () => (await import("./views/chat.js")).renderChat],
@@ -28,7 +28,7 @@ const loadedViews = new Map();
 
 /** @param {string} name An unknown one selects the feed. One that is not loaded has no view. */
 export function findView(name) {
-	return IMPORTS.has(name) ? loadedViews.get(name) : renderFeed;
+	return loadedViews.get(IMPORTS.has(name) ? name : "feed");
 }
 
 /**
@@ -38,7 +38,7 @@ export function findView(name) {
  */
 export async function loadView(name, signal) {
 	try {
-		await importView(name);
+		await importView(IMPORTS.has(name) ? name : "feed");
 	} catch (error) {
 		if (!(error instanceof TypeError)) throw error;
 		// A page never repeats a failed import. A reload keeps the outbox and the drafts.
@@ -60,7 +60,8 @@ export async function preloadViews() {
 			connectivityChanged.addListener(state => state === "offline" || resolve(state)),
 		);
 	}
-	await Promise.allSettled([...IMPORTS.keys()].map(importView));
+	const modules = [import("./file-preparation.js"), import("./recording.js")];
+	await Promise.allSettled([...[...IMPORTS.keys()].map(importView), ...modules]);
 }
 
 /** @param {string} name */

@@ -1,13 +1,8 @@
-// The elements that choose, record, show and play files.
+// The elements that choose, show and play files.
 
 import {ignoreNotFound} from "../api.js";
-import {createElement, showToast} from "../dom.js";
+import {createElement, getElement} from "../dom.js";
 import {loadFile, uploadProgressed} from "../files.js";
-
-const MAX_ATTACHMENTS = 4;
-/** At this rate, the longest recording has 600 KB. */
-const AUDIO_BITS_PER_SECOND = 16_000;
-const MAX_RECORDING_MS = 300_000;
 
 /** @param {string} type A content type. */
 export function describeFile(type) {
@@ -34,6 +29,7 @@ export function renderAttachments(attachments = []) {
 				image.src = await loadUrl();
 			});
 			observer.observe(image);
+			image.onclick = () => image.src && enlargeImage(image);
 			container.append(image);
 			return container;
 		}
@@ -52,6 +48,15 @@ export function renderAttachments(attachments = []) {
 		container.append(button);
 		return container;
 	});
+}
+
+/** @param {HTMLImageElement} image */
+function enlargeImage({src, alt}) {
+	const image = createElement("img", {src, alt});
+	const dialog = createElement("dialog", {}, createElement("button", {}, "Close"), image);
+	dialog.onclick = dialog.onclose = () => dialog.remove();
+	getElement("screen").append(dialog);
+	dialog.showModal();
 }
 
 /**
@@ -82,67 +87,10 @@ export function renderFileButton(label, accept, handleFile) {
 	);
 }
 
-/** The files that a composer is to send. */
-export class FilePicker {
-	/** @type {PreparedFile[]} */
-	files = [];
-	list = createElement("div", "actions chosen-files");
-	/** @type {MediaRecorder | undefined} */
-	#recorder;
-	#recordButton = renderAction("Record", () => this.#toggleRecording());
-	buttons = createElement(
-		"div",
-		"file-buttons",
-		renderFileButton("Attach", "", file => this.#addFile(file)),
-		this.#recordButton,
-	);
-
-	clearFiles() {
-		this.list.replaceChildren();
-		this.files = [];
-	}
-
-	/** @param {Blob} source */
-	async #addFile(source, details = {}) {
-		const {prepareFile} = await import("../file-preparation.js");
-		const file = await prepareFile(source);
-		if (this.files.length >= MAX_ATTACHMENTS) return showToast("Send these four files first.");
-		Object.assign(file.details, details);
-		const button = renderAction(`Remove ${describeFile(file.blob.type).toLowerCase()}`, () => {
-			this.files = this.files.filter(other => other !== file);
-			button.remove();
-		});
-		this.files.push(file);
-		this.list.append(button);
-	}
-
-	async #toggleRecording() {
-		if (this.#recorder) return this.#recorder.stop();
-		this.#recordButton.disabled = true;
-		const stream = await navigator.mediaDevices.getUserMedia({audio: true}).catch(() => {});
-		this.#recordButton.disabled = false;
-		if (!stream) return showToast("Zimra cannot use the microphone.");
-		const recorder = new MediaRecorder(stream, {audioBitsPerSecond: AUDIO_BITS_PER_SECOND});
-		const startMs = performance.now();
-		const timer = setInterval(() => {
-			const isTooLong = performance.now() - startMs > MAX_RECORDING_MS;
-			if (isTooLong || !this.list.isConnected) recorder.stop();
-		}, 200);
-		recorder.ondataavailable = ({data}) => {
-			clearInterval(timer);
-			stream.getTracks().forEach(track => track.stop());
-			[this.#recorder, this.#recordButton.textContent] = [undefined, "Record"];
-			if (data.size) this.#addFile(data, {duration_ms: Math.round(performance.now() - startMs)});
-		};
-		recorder.start();
-		[this.#recorder, this.#recordButton.textContent] = [recorder, "Stop"];
-	}
-}
-
 /**
  * @param {string} label
  * @param {() => unknown} onclick
  */
-function renderAction(label, onclick) {
+export function renderAction(label, onclick) {
 	return createElement("button", {type: "button", className: "link", onclick}, label);
 }

@@ -1,7 +1,7 @@
 // One stored message, with its quote, reactions and controls.
 
-import {callApi, generateKey, retryCall} from "../api.js";
 import {createElement} from "../dom.js";
+import {sendChange} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {renderAttachments} from "./attachments.js";
 import {
@@ -22,7 +22,7 @@ export function renderBubble(state, actions, previous) {
 	const text = renderText(state.text);
 	if (message.kind !== "text") return createElement("div", {id, className: "notice"}, text);
 	const isOwn = isOwnAccount(sender_id);
-	const deleteMessage = () => callApi("DELETE", getMessagePath(message));
+	const deleteMessage = () => sendChange("Deletion", "DELETE", getMessagePath(message));
 	const marks = {Sent: "✓", Delivered: "✓✓", Read: "Read"};
 	return createElement(
 		"div",
@@ -36,12 +36,13 @@ export function renderBubble(state, actions, previous) {
 		createElement(
 			"footer",
 			{},
-			renderButton("React", "link", () => actions.togglePicker(sequence)),
-			renderButton("Reply", "link", () => actions.startReply(message)),
 			state.isEditable && renderButton("Edit", "link", () => actions.startEdit(message)),
+			state.canWrite && renderButton("React", "link", () => actions.togglePicker(sequence)),
+			state.canWrite && renderButton("Reply", "link", () => actions.startReply(message)),
 			state.isDeletable &&
 				renderConfirmedButton("Delete", "Delete this message for everyone?", deleteMessage),
 			!isOwn && renderReportButton(`conversation-${message.conversation_id}${sequence}`),
+			state.hasUnsentChange && createElement("small", {}, "Sending…"),
 			message.edit && createElement("small", {}, "edited"),
 			renderTime(message.created_at),
 			receipt && createElement("small", {role: "img", ariaLabel: receipt}, marks[receipt]),
@@ -55,33 +56,23 @@ export function getMessagePath({conversation_id, sequence}) {
 }
 
 /**
- * Appends an edit or reaction, with retries under one key, and returns its record.
- * @type {(method: string, path: string, body?: object) => Promise<Message>}
- */
-export function sendAnnotation(method, path, body) {
-	const key = generateKey();
-	return retryCall(() => callApi(method, path, body, {key}));
-}
-
-/**
  * Returns a button for each emoji that the message has, or that its open picker offers.
  * @param {BubbleState} state
  * @param {BubbleActions} actions
  */
-function renderReactions({message, hasPicker}, actions) {
+function renderReactions({message, hasPicker, canWrite}, actions) {
 	const {reactions = []} = message;
 	const emojis = new Set([...reactions.map(({emoji}) => emoji), ...(hasPicker ? EMOJIS : [])]);
 	const ownEmoji = reactions.find(({account_id}) => isOwnAccount(account_id))?.emoji;
 	const buttons = [...emojis].map(emoji => {
 		const count = reactions.filter(reaction => reaction.emoji === emoji).length;
-		const button = renderButton(`${emoji} ${count || ""}`.trim(), "reaction", async () => {
+		const button = renderButton(`${emoji} ${count || ""}`.trim(), "reaction", () => {
 			const path = `${getMessagePath(message)}/reaction`;
-			const request =
-				emoji === ownEmoji ? sendAnnotation("DELETE", path) : sendAnnotation("PUT", path, {emoji});
-			actions.addRecord(await request);
+			if (emoji === ownEmoji) sendChange("Reaction", "DELETE", path);
+			else sendChange("Reaction", "PUT", path, {emoji});
 			if (hasPicker) actions.togglePicker(message.sequence);
 		});
-		return Object.assign(button, {ariaPressed: String(emoji === ownEmoji)});
+		return Object.assign(button, {ariaPressed: String(emoji === ownEmoji), disabled: !canWrite});
 	});
 	return buttons.length > 0 && createElement("div", "reactions", ...buttons);
 }

@@ -1,11 +1,10 @@
 // The list of conversations.
 
-import {ElementCache, createElement, updateChildren} from "../dom.js";
+import {connectivityChanged} from "../api.js";
+import {ElementCache, createElement, getElement, updateChildren} from "../dom.js";
 import {conversations, inboxChanged, listConversations, loadInbox, refreshPeers} from "../inbox.js";
-import {getDisplayName, getMemberName, nameLoaded} from "../names.js";
+import {nameLoaded} from "../names.js";
 import {getConversationId, listEntries, outboxChanged} from "../outbox.js";
-import {isOwnAccount} from "../session.js";
-import {describeFile} from "./attachments.js";
 import {
 	renderAvatar,
 	renderButton,
@@ -15,6 +14,7 @@ import {
 	renderScrollArea,
 	renderTime,
 } from "./components.js";
+import {describeMessage, getStoredTitles, getTitle, storeTitles} from "./descriptions.js";
 
 const PAGE_ROW_COUNT = 20;
 const PEER_REFRESH_INTERVAL_MS = 10_000;
@@ -28,12 +28,16 @@ export function renderChats(signal) {
 		updateRows();
 	});
 	const elements = new ElementCache();
+	let isOffline = !getElement("offline-banner").hidden;
 	const updateRows = () => {
 		const [sorted, unsent] = [listConversations(), listEntries().filter(getConversationId)];
-		const rows = sorted.slice(0, rowCount).map(conversation => {
-			const state = describeRow(conversation, unsent);
-			return elements.getElement(state.id, state, previous => renderRow(state, previous));
-		});
+		const shown = sorted.slice(0, rowCount);
+		storeTitles(shown);
+		const storedTitles = isOffline && list.ariaBusy && !shown.length ? [...getStoredTitles()] : [];
+		const rows = [
+			...shown.map(conversation => describeRow(conversation, unsent)),
+			...storedTitles.map(([id, title]) => ({id, title, colourSeed: title})),
+		].map(state => elements.getElement(state.id, state, previous => renderRow(state, previous)));
 		// A queued message needs no row, which cannot be loaded offline.
 		const orphans = unsent
 			.filter(entry => !conversations.has(getConversationId(entry)))
@@ -44,7 +48,15 @@ export function renderChats(signal) {
 	outboxChanged.addListener(updateRows, signal);
 	nameLoaded.addListener(updateRows, signal);
 	updateRows();
-	loadInbox().then(() => (list.ariaBusy = null));
+	connectivityChanged.addListener(connectivity => {
+		if (connectivity !== "offline" || isOffline) return;
+		isOffline = true;
+		updateRows();
+	}, signal);
+	loadInbox().then(() => {
+		list.ariaBusy = null;
+		updateRows();
+	});
 	// A failure only postpones a new name.
 	const timer = setInterval(
 		() => document.hidden || refreshPeers().catch(() => {}),
@@ -53,38 +65,6 @@ export function renderChats(signal) {
 	signal.addEventListener("abort", () => clearInterval(timer));
 	const action = createElement("a", {className: "link", href: "#/new-chat"}, "New chat");
 	return [renderHeader("Chats", {action}), renderScrollArea(list)];
-}
-
-/** @param {Conversation} conversation */
-export function getTitle(conversation) {
-	const {kind, peer, title} = conversation;
-	if (kind === "direct") return getDisplayName(peer);
-	return kind === "group" ? title || "Group" : "Loading…";
-}
-
-/** @param {Message} message */
-export function describeMessage(message) {
-	const {conversation_id, kind, text, sender_id, account_id, role, title, attachments} = message;
-	if (message.withheld) return "Hidden by a block";
-	if (kind === "text")
-		return (message.edit?.text ?? text) || describeFile(attachments?.[0].content_type ?? "");
-	if (kind === "deleted") return "Message deleted";
-	const sender = isolateText(getMemberName(conversation_id, sender_id));
-	if (!account_id) return `${sender} changed the title to “${isolateText(title)}”`;
-	const member = isolateText(getMemberName(conversation_id, account_id));
-	if (kind === "role_changed")
-		return `${member} became ${role === "admin" ? "an admin" : "a member"}`;
-	const isAdded = kind === "member_added";
-	if (account_id === sender_id) return `${member} ${isAdded ? "joined" : "left"}`;
-	return `${sender} ${isAdded ? "added" : "removed"} ${isOwnAccount(account_id) ? "you" : member}`;
-}
-
-/**
- * Like `<bdi>`, keeps right-to-left text from reordering the sentence around it.
- * @param {string} [text]
- */
-function isolateText(text) {
-	return `\u2068${text}\u2069`;
 }
 
 /**
@@ -111,7 +91,7 @@ function describeRow(conversation, unsentEntries) {
 
 /**
  * Keeps the link of a row that changes, so that a click that has begun on it counts.
- * @param {ReturnType<typeof describeRow>} state
+ * @param {Partial<ReturnType<typeof describeRow>> & {title: string, colourSeed: string}} state
  * @param {HTMLElement} [previous]
  */
 function renderRow({id, title, colourSeed, label, text, time, status, unread_count}, previous) {

@@ -1,14 +1,10 @@
 // The elements that several screens share.
 
-import {callApi, loadResource} from "../api.js";
-import {createElement, getScreenUrl} from "../dom.js";
-import {storeFile} from "../files.js";
+import {loadResource} from "../api.js";
+import {createElement, getElement} from "../dom.js";
 import {getDisplayName} from "../names.js";
-import {removeEntry, retryEntry} from "../outbox.js";
-import {DRAFT_PREFIX} from "../session.js";
-import {FilePicker, renderStoredFile} from "./attachments.js";
-
-const MAX_TEXT_BYTES = 16 * 1024;
+import {removeEntry, retryEntry, sendChange} from "../outbox.js";
+import {renderStoredFile} from "./attachments.js";
 
 /** @type {RenderHeader} */
 export function renderHeader(title, {backUrl, action} = {}) {
@@ -66,9 +62,10 @@ export function renderAccountItem(account, ...trailing) {
  * @type {RenderRelation}
  */
 export function renderRelationItem(account, path) {
-	const button = renderButton(path === "/blocks" ? "Unblock" : "Unfollow", "link", async () => {
-		await callApi("DELETE", `${path}/${account.account_id}`);
-		button.parentElement?.remove();
+	const label = path === "/blocks" ? "Unblock" : "Unfollow";
+	const button = renderButton(label, "link", async () => {
+		if (await sendChange(label, "DELETE", `${path}/${account.account_id}`))
+			button.parentElement?.remove();
 	});
 	return renderAccountItem(account, button);
 }
@@ -97,7 +94,16 @@ export function renderTime(dateTime) {
 /** @type {RenderEntry} */
 export function renderEntry(entry, tag, className = "pending") {
 	const files = entry.files?.map(renderStoredFile) ?? [];
-	return createElement(tag, className, ...files, renderText(entry.body.text), renderStatus(entry));
+	const {text, title, display_name, bio, comment, repost_of} = entry.body ?? {};
+	const label = repost_of ? "Repost" : entry.label;
+	return createElement(
+		tag,
+		className,
+		label && createElement("strong", {}, label),
+		...files,
+		renderText([text, title, display_name, bio, comment].filter(Boolean).join("\n")),
+		renderStatus(entry),
+	);
 }
 
 /** @param {OutboxEntry} entry */
@@ -139,6 +145,8 @@ export function renderForm(className, handleSubmit, ...children) {
 	const form = createElement("form", {className, autocomplete: "off"}, ...children);
 	form.onsubmit = event => {
 		event.preventDefault();
+		// The error of an earlier attempt must not cover this one's result.
+		getElement("toast").hidden = true;
 		const button = /** @type {HTMLButtonElement} */ (event.submitter);
 		const fields = [...new FormData(form, button)].map(([name, value]) => [name, String(value)]);
 		runDisabled(button, () => handleSubmit(Object.fromEntries(fields)));
@@ -162,55 +170,11 @@ export function renderSubmitButton(label) {
 }
 
 /**
- * Returns a text box with its buttons. Enter submits, and Shift+Enter starts a new line. The tab
- * keeps the screen's draft.
- * @type {RenderComposer}
- */
-export function renderComposer(placeholder, buttonLabel, handleText, acceptsEmptyText) {
-	const draftKey = DRAFT_PREFIX + getScreenUrl();
-	const input = createElement("textarea", {
-		value: sessionStorage.getItem(draftKey) ?? "",
-		oninput: () => sessionStorage.setItem(draftKey, input.value),
-		placeholder,
-		ariaLabel: placeholder,
-		dir: "auto",
-		rows: 1,
-	});
-	const button = renderSubmitButton(buttonLabel);
-	input.onkeydown = event => {
-		if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-		event.preventDefault();
-		button.click();
-	};
-	const picker = new FilePicker();
-	const submitText = async () => {
-		if (new Blob([input.value]).size > MAX_TEXT_BYTES) {
-			throw new RangeError("The text is too long. Send it in several parts.");
-		}
-		const files = picker.files.length ? await Promise.all(picker.files.map(storeFile)) : undefined;
-		if (input.value.trim() || files || acceptsEmptyText?.()) handleText(input.value, files);
-		picker.clearFiles();
-		input.value = "";
-		sessionStorage.removeItem(draftKey);
-		input.focus();
-	};
-	return renderForm("composer", submitText, picker.list, picker.buttons, input, button);
-}
-
-/**
  * Appends the page at `path` to `list`, followed by a button that appends the next page.
  * @type {AppendPage}
  */
 export async function appendPage(list, path, renderItem, signal) {
 	const page = await loadResource(path, signal).finally(() => (list.ariaBusy = null));
-	appendItems(list, path, renderItem, signal, page);
-}
-
-/**
- * Like `appendPage`, for a page that is loaded.
- * @type {AppendItems}
- */
-export function appendItems(list, path, renderItem, signal, page) {
 	list.append(...page.items.map(renderItem));
 	if (page.next_cursor) {
 		const [route, query] = path.split("?");

@@ -1,38 +1,39 @@
 // The feed.
 
 import {getResource, keepRefreshing, serializeCall} from "../api.js";
-import {updateChildren} from "../dom.js";
-import {refreshLikes} from "../likes.js";
-import {enqueueWrite} from "../outbox.js";
-import {
-	renderButton,
-	renderComposer,
-	renderHeader,
-	renderList,
-	renderScrollArea,
-} from "./components.js";
+import {createElement, updateChildren} from "../dom.js";
+import {likes} from "../engagement.js";
+import {changeAcknowledged, enqueueWrite} from "../outbox.js";
+import {renderButton, renderHeader, renderList, renderScrollArea} from "./components.js";
+import {renderComposer} from "./composer.js";
 import {PAGE_POST_COUNT, POSTS_PATH, loadPosts, renderPendingEntries, renderPost} from "./posts.js";
 
 /** `removed_post_ids` covers this many entries. */
 const FEED_ENTRY_COUNT = 200;
 const COUNT_REFRESH_INTERVAL_MS = 15_000;
 
+/** @type {Post[]} What the feed showed last, for a return to it while offline. */
+let lastPosts = [];
+changeAcknowledged.addListener(({path}) => /^\/(blocks|following)/.test(path) && (lastPosts = []));
+
 /** @type {View} */
 export function renderFeed(signal) {
-	const composer = renderComposer("What is happening?", "Post", (text, files) =>
+	const composer = renderComposer("What is happening?", "Post", signal, ({text, files}) =>
 		enqueueWrite({path: POSTS_PATH, body: {text}, files}),
 	);
 	const list = renderList("No posts yet. Write one, or find people to follow.");
+	const endNotice = createElement("p", "notice end", "This is the end of your feed.");
 	/** @type {Post[]} */
 	let posts = [];
 	let [since, minCount, hasOlderPosts] = ["", 0, false];
 	/** Whether `since` cannot bring the list up to date. */
 	let needsReload = true;
 	const showPosts = () => {
-		posts = posts.slice(0, FEED_ENTRY_COUNT);
+		lastPosts = posts = posts.slice(0, FEED_ENTRY_COUNT);
 		const hasMore = hasOlderPosts && posts.length < FEED_ENTRY_COUNT;
 		list.ariaBusy = null;
-		updateChildren(list, [...posts.map(renderPost), ...(hasMore ? [moreButton] : [])]);
+		const footer = hasMore ? [moreButton] : posts.length && since ? [endNotice] : [];
+		updateChildren(list, [...posts.map(renderPost), ...footer]);
 	};
 	const applyChanges = async () => {
 		/** @type {Feed} */
@@ -55,7 +56,13 @@ export function renderFeed(signal) {
 			needsReload = true;
 		}
 		if (!needsReload && !(hasOlderPosts && posts.length < minCount)) return;
-		const page = await loadPosts("/feed", Math.max(minCount, posts.length), signal);
+		const page = await loadPosts("/feed", Math.max(minCount, posts.length), signal).catch(error => {
+			if (error.code === "network" && !since && lastPosts.length) {
+				posts = lastPosts;
+				showPosts();
+			}
+			throw error;
+		});
 		if (!page) return;
 		[posts, since, hasOlderPosts] = [page.items, page.since_cursor, !!page.next_cursor];
 		needsReload = false;
@@ -78,7 +85,7 @@ export function renderFeed(signal) {
 			return update ? {...update, author: post.author} : post;
 		});
 		showPosts();
-		await refreshLikes();
+		await likes.loadActs();
 	};
 	// A failure only postpones the new counts.
 	const timer = setInterval(() => refreshVisiblePosts().catch(() => {}), COUNT_REFRESH_INTERVAL_MS);

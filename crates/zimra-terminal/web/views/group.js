@@ -1,11 +1,13 @@
 // Starting a conversation, and managing its members.
 
-import {callApi, lookUpHandle} from "../api.js";
+import {lookUpHandle} from "../api.js";
 import {ElementCache, createElement, showToast, updateChildren} from "../dom.js";
 import {conversations, inboxChanged, loadConversation} from "../inbox.js";
 import {getDisplayName} from "../names.js";
 import {openConversation} from "../open-conversation.js";
+import {sendChange} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
+import {renderChatControls} from "./chat-controls.js";
 import {
 	renderAccountItem,
 	renderButton,
@@ -18,7 +20,6 @@ import {
 	renderSubmitButton,
 } from "./components.js";
 import {renderInviteControls} from "./invite.js";
-import {renderChatControls} from "./safety.js";
 
 /** @type {View} */
 export function renderNewChat(signal) {
@@ -47,15 +48,21 @@ export function renderMembers(signal, conversationId) {
 	const list = renderList("You are no longer a member.");
 	const titleForm = renderForm(
 		"inline",
-		fields => callApi("PATCH", path, fields).then(() => showToast("The group is renamed.")),
+		async fields => {
+			if (!(await sendChange("Title", "PATCH", path, fields))) return;
+			showToast("The group is renamed.");
+			// The field shows the group's title again, and follows its later changes.
+			if (titleForm.querySelector("input")?.value === fields.title) titleForm.reset();
+		},
 		renderField("Title", {name: "title", dir: "auto", required: true, pattern: ".*\\S.*"}),
 		renderSubmitButton("Rename"),
 	);
 	const memberForm = renderForm(
 		"inline",
 		async ({handle}) => {
-			await callApi("PUT", `${path}/members/${(await lookUpHandle(handle)).account_id}`);
-			memberForm.reset();
+			const {account_id} = await lookUpHandle(handle);
+			if (await sendChange("New member", "PUT", `${path}/members/${account_id}`))
+				memberForm.reset();
 		},
 		renderField("Handle", {name: "handle", required: true, autocapitalize: "none"}),
 		renderSubmitButton("Add"),
@@ -99,8 +106,8 @@ function renderMember(conversationPath, member, ownRole) {
 	const path = `${conversationPath}/members/${member.account_id}`;
 	const [isOwn, isAdmin] = [isOwnAccount(member.account_id), member.role === "admin"];
 	const canManage = ownRole === "admin" && !isOwn;
-	const toggleRole = () => callApi("PUT", path, {role: isAdmin ? "member" : "admin"});
-	const removeMember = () => callApi("DELETE", path);
+	const toggleRole = () => sendChange("Role", "PUT", path, {role: isAdmin ? "member" : "admin"});
+	const removeMember = () => sendChange(isOwn ? "Leave" : "Removal", "DELETE", path);
 	return renderAccountItem(
 		member,
 		isAdmin && createElement("small", {}, "Admin"),

@@ -2,6 +2,7 @@
 
 import {callApi, generateKey, loadResource, retryCall} from "../api.js";
 import {createElement, showToast} from "../dom.js";
+import {listChanges, sendChange} from "../outbox.js";
 import {
 	renderButton,
 	renderField,
@@ -19,6 +20,8 @@ function postOnce(path, key = generateKey()) {
 export function renderInviteControls(conversationPath) {
 	const [path, link] = [`${conversationPath}/invite`, createElement("div")];
 	const createLink = async () => {
+		// That revocation would end the new link.
+		if (listChanges(path).length) return showToast("The last link is still being revoked.");
 		const value = `${location.origin}/#/invite/${(await postOnce(path)).invite_token}`;
 		link.replaceChildren(
 			renderField("Anyone with this link can join for 7 days", {value, readOnly: true}),
@@ -26,7 +29,7 @@ export function renderInviteControls(conversationPath) {
 		link.querySelector("input")?.select();
 	};
 	const revokeLink = async () => {
-		await callApi("DELETE", path);
+		if (!(await sendChange("Revoke link", "DELETE", path))) return;
 		link.replaceChildren();
 		showToast("The group has no link now.");
 	};

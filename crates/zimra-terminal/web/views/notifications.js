@@ -1,11 +1,12 @@
 // Replies, mentions, follows, likes and reposts.
 
-import {callApi, retryCall} from "../api.js";
-import {createElement} from "../dom.js";
+import {MAX_PAGE_ITEMS, callApi, getResource, retryCall, serializeCall} from "../api.js";
+import {ElementCache, createElement, updateChildren} from "../dom.js";
 import {loadNotifications, notificationsLoaded} from "../notifications.js";
+import {describeFile} from "./attachments.js";
 import {
-	appendItems,
 	renderAccountRow,
+	renderButton,
 	renderHeader,
 	renderList,
 	renderScrollArea,
@@ -13,6 +14,7 @@ import {
 	renderTime,
 } from "./components.js";
 
+const PAGE_ITEM_COUNT = 20;
 const ACTIONS = {
 	reply: "replied to your post",
 	mention: "mentioned you",
@@ -26,7 +28,10 @@ export function renderNotifications(signal) {
 	const list = renderList("No notifications yet.");
 	/** @type {number | undefined} What was read before this screen opened. */
 	let readSequence;
-	let shownSequence = -1;
+	/** @type {NotificationList} */
+	let firstPage;
+	let [oldestSequence, minCount] = [Infinity, 1];
+	const elements = new ElementCache();
 	/** @param {NotificationItem} item */
 	const renderItem = ({sequence, kind, actor, actor_count, post_id, post, created_at}) => {
 		const otherCount = actor_count - 1;
@@ -37,17 +42,44 @@ export function renderNotifications(signal) {
 			"article",
 			{id: `notification-${sequence}`, className: sequence > (readSequence ?? 0) ? "unread" : ""},
 			renderAccountRow(actor, renderTime(created_at)),
-			createElement("a", {href, className: "excerpt"}, action, post && renderText(post.text)),
+			createElement(
+				"a",
+				{href, className: "excerpt"},
+				action,
+				post && renderText(post.text || describeFile(post.attachments?.[0].content_type ?? "")),
+			),
 		);
 	};
+	// No event reports a removed item, so only those that the latest pages return are shown.
+	const showItems = serializeCall(async () => {
+		let [items, cursor] = [firstPage.items, firstPage.next_cursor];
+		while (
+			cursor &&
+			(items.length < minCount || items[items.length - 1].sequence > oldestSequence)
+		) {
+			const limit = Math.max(list.children.length - items.length, PAGE_ITEM_COUNT);
+			const query = `limit=${Math.min(limit, MAX_PAGE_ITEMS)}&cursor=${cursor}`;
+			const page = await getResource(`/notifications?${query}`, signal);
+			[items, cursor] = [[...items, ...page.items], page.next_cursor];
+		}
+		oldestSequence = items.at(-1)?.sequence ?? Infinity;
+		const articles = items.map(item => {
+			const state = [item.actor, item.post?.text];
+			return elements.getElement(item.sequence, state, () => renderItem(item));
+		});
+		list.ariaBusy = null;
+		updateChildren(list, [...articles, ...(cursor ? [moreButton] : [])]);
+	}, signal);
+	const moreButton = renderButton("Show more", "link more", () => {
+		// The button is a child too.
+		minCount = list.children.length;
+		return showItems();
+	});
 	notificationsLoaded.addListener(page => {
 		const sequence = page.last_sequence;
 		readSequence ??= page.read_sequence;
-		if (sequence !== shownSequence) {
-			Object.assign(list, {ariaBusy: null}).replaceChildren();
-			appendItems(list, "/notifications", renderItem, signal, page);
-		}
-		shownSequence = sequence;
+		firstPage = page;
+		showItems();
 		if (sequence > page.read_sequence && !document.hidden)
 			retryCall(() => callApi("PUT", "/notifications/read", {sequence}), signal);
 	}, signal);

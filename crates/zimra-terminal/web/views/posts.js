@@ -1,9 +1,16 @@
 // The elements of posts, which the feed, a thread and a profile share.
 
-import {MAX_PAGE_ITEMS, callApi, getResource, ignoreNotFound, loadResource} from "../api.js";
+import {MAX_PAGE_ITEMS, getResource, ignoreNotFound, loadResource} from "../api.js";
 import {Emitter, createElement} from "../dom.js";
-import {getLikeState, likesChanged, setLiked} from "../likes.js";
-import {enqueueWrite, entryAcknowledged, listEntries, outboxChanged} from "../outbox.js";
+import {engagementChanged, getEngagement, reposts} from "../engagement.js";
+import {
+	changeAcknowledged,
+	enqueueWrite,
+	entryAcknowledged,
+	listEntries,
+	outboxChanged,
+	sendChange,
+} from "../outbox.js";
 import {isOwnAccount, sessionSignal} from "../session.js";
 import {renderAttachments} from "./attachments.js";
 import {
@@ -29,10 +36,18 @@ const postRendered = new Emitter();
 /** @type {WeakMap<Element, Post>} */
 const postsByElement = new WeakMap();
 
-likesChanged.addListener(() => document.querySelectorAll("article").forEach(updateActions));
+engagementChanged.addListener(() => document.querySelectorAll("article").forEach(updateActions));
+changeAcknowledged.addListener(({path}) => {
+	const [, postId] = path.match(/^\/posts\/([\w-]+)$/) ?? [];
+	if (!postId) return;
+	findPostElement(postId)?.remove();
+	deletedIds.add(postId);
+	postDeleted.emit();
+});
 
 /**
- * Joins the pages at `path` until they have `minCount` posts, or one is unavailable.
+ * Joins the pages at `path` until they have `minCount` posts, or one is unavailable. Returns null if
+ * the list is hidden from the user.
  * @type {LoadPosts}
  */
 export async function loadPosts(path, minCount, signal) {
@@ -49,7 +64,8 @@ export async function loadPosts(path, minCount, signal) {
 			list.next_cursor = page.next_cursor;
 		}
 	} catch (/** @type {any} */ error) {
-		if (!error.isUnreachable && !/not_found|cursor_expired/.test(error.code)) throw error;
+		if (error.code === "not_found") return null;
+		if (!error.isUnreachable && error.code !== "cursor_expired") throw error;
 	}
 	return list;
 }
@@ -84,11 +100,13 @@ function getActionTarget(post) {
 function updateActions(element) {
 	const post = postsByElement.get(element);
 	if (!post) return;
-	const {like_count, repost_count, reply_count, isLiked} = getLikeState(getActionTarget(post));
-	const [replies, like, repost] = element.lastElementChild?.children ?? [];
-	like.ariaPressed = String(isLiked);
-	for (const [index, action] of [replies, like, repost].entries()) {
-		const count = [reply_count, like_count, repost_count][index];
+	const {reply_count, like, repost} = getEngagement(getActionTarget(post));
+	const actions = [...(element.lastElementChild?.children ?? [])];
+	actions[1].ariaPressed = String(like.isSet);
+	// An unsent repost has no id by which to undo it.
+	Object.assign(actions[2], {ariaPressed: String(repost.isSet), disabled: repost.isUnsent});
+	for (const [index, count] of [reply_count, like.count, repost.count].entries()) {
+		const action = actions[index];
 		const [label] = action.textContent.split(" ");
 		const text = count ? `${label} ${count.toLocaleString()}` : label;
 		if (action.textContent !== text) action.textContent = text;
@@ -100,7 +118,8 @@ function renderReference({parent, original, repost_of}) {
 	const post = parent ?? original;
 	if (!post) return createElement("small", {hidden: !repost_of}, "This post is unavailable.");
 	const name = createElement("bdi", {}, post.author.display_name);
-	const text = post.text + (post.is_truncated ? "…" : "");
+	// A parent lacks its attachments.
+	const text = post.text + (post.is_truncated ? "…" : "") || (parent && "Photo or file");
 	const link = createElement(
 		"a",
 		{href: `#/post/${post.post_id}`},
@@ -123,30 +142,38 @@ export function renderPost(post) {
 		element.lastElementChild?.previousElementSibling?.replaceWith(renderReference(post));
 	updateActions(element);
 	if (!previous) postRendered.emit(post);
+	// The original's counts may not have the user's repost yet.
+	const isOwnRepost = !previous && post.repost_of && isOwnAccount(post.author.account_id);
+	if (isOwnRepost && !post.text && !reposts.findAct(`${post.repost_of}`))
+		reposts.loadActs(Date.parse(post.created_at));
 	return updateAuthor(element, post.author);
 }
 
 /** @param {Post} post */
 function createPostElement(post) {
-	const deletePost = async () => {
-		await callApi("DELETE", `/posts/${post.post_id}`);
-		findPostElement(post.post_id)?.remove();
-		deletedIds.add(post.post_id);
-		postDeleted.emit();
-	};
+	const deletePost = () => sendChange("Deletion", "DELETE", `/posts/${post.post_id}`);
 	/** @returns {string} */
 	const getTargetId = () => getActionTarget(postsByElement.get(element) ?? post).post_id;
 	const likeButton = renderButton("Like", "link", () => {
-		setLiked(getTargetId(), likeButton.ariaPressed !== "true");
+		const method = likeButton.ariaPressed === "true" ? "DELETE" : "PUT";
+		sendChange("Like", method, `/posts/${getTargetId()}/like`);
 	});
-	const repost = () => enqueueWrite({path: POSTS_PATH, body: {text: "", repost_of: getTargetId()}});
+	const toggleRepost = () => {
+		const repost_of = getTargetId();
+		const repostId = reposts.findAct(repost_of)?.repostId;
+		if (!confirm(repostId ? "Undo your repost?" : "Repost this for your followers?")) return;
+		if (repostId) sendChange("Deletion", "DELETE", `/posts/${repostId}`);
+		else enqueueWrite({path: POSTS_PATH, body: {text: "", repost_of}});
+	};
+	const repostButton = createElement("button", "link repost", "Repost");
+	repostButton.onclick = ({detail: clickCount}) => clickCount <= 1 && toggleRepost();
 	const href = `#/post/${getActionTarget(post).post_id}`;
 	const footer = createElement(
 		"footer",
 		{},
 		createElement("a", {className: "link", href}, "Replies"),
 		likeButton,
-		renderConfirmedButton("Repost", "Repost this for your followers?", repost),
+		repostButton,
 		post.reply_to &&
 			createElement("a", {className: "link", href: `#/post/${post.reply_to}`}, "Original post"),
 		isOwnAccount(post.author.account_id)
@@ -171,7 +198,7 @@ function createPostElement(post) {
  * @param {Post} post
  * @param {OutboxEntry} entry
  */
-function isPostOf({author, text, reply_to, repost_of, created_at}, {key, body}) {
+function isPostOf({author, text, reply_to, repost_of, created_at}, {key, body = {}}) {
 	const keyTime = parseInt(key.replace("-", "").slice(0, 12), 16);
 	const isLater = Date.parse(created_at) > keyTime - MAX_CLOCK_ERROR_MS;
 	const hasTarget = (reply_to ?? repost_of) === (body.reply_to ?? body.repost_of);
@@ -210,7 +237,7 @@ export function renderPendingEntries(signal, isShown, refresh) {
 	outboxChanged.addListener(updateEntries, signal);
 	entryAcknowledged.addListener(async result => {
 		if (!("post_id" in result) || (await loadPost(result, signal))) return;
-		sentEntries.forEach(it => it.body.text === result.text && sentEntries.delete(it));
+		sentEntries.forEach(it => it.body?.text === result.text && sentEntries.delete(it));
 		updateEntries();
 	}, signal);
 	updateEntries();

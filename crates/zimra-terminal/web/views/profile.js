@@ -1,19 +1,10 @@
 // An account's profile and posts.
 
-import {
-	callApi,
-	generateKey,
-	getResource,
-	ignoreNotFound,
-	keepRefreshing,
-	retryCall,
-	serializeCall,
-} from "../api.js";
-import {createElement, updateChildren} from "../dom.js";
-import {prepareFile} from "../file-preparation.js";
-import {loadFile, uploadFile} from "../files.js";
+import {generateKey, getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
+import {createElement, showToast, updateChildren} from "../dom.js";
+import {loadFile, storeFile} from "../files.js";
 import {openConversation} from "../open-conversation.js";
-import {entryAcknowledged} from "../outbox.js";
+import {changeAcknowledged, entryAcknowledged, listChanges, sendChange} from "../outbox.js";
 import {isOwnAccount} from "../session.js";
 import {signOut} from "../sign-out.js";
 import {renderFileButton} from "./attachments.js";
@@ -34,9 +25,7 @@ import {PAGE_POST_COUNT, loadPosts, postDeleted, renderPost, updateAuthor} from 
 const AVATAR_EDGE_PX = 256;
 /** The profile shows an account's older posts, so a follow need not bury the feed in them. */
 const BACKFILL_COUNT = 3;
-
-/** Changes are repeated until they are stored, in order, also after their screen closes. */
-let lastChange = Promise.resolve();
+const OWN_PATH = "/accounts/me";
 
 /** @type {View} */
 export function renderProfile(signal, accountId) {
@@ -47,6 +36,8 @@ export function renderProfile(signal, accountId) {
 	let profile;
 	/** @type {ReturnType<typeof createEditor> | undefined} */
 	let editor;
+	/** The profile exists while its posts get 404 only during a block, by either account. */
+	let arePostsHidden = false;
 	const loadSummary = serializeCall(async () => {
 		profile = await getResource(`/accounts/${accountId}`, signal).catch(ignoreNotFound);
 		if (!profile) return;
@@ -63,19 +54,11 @@ export function renderProfile(signal, accountId) {
 			return area.replaceChildren(
 				Object.assign(renderList("This account is not available."), {ariaBusy: null}),
 			);
-		if (isOwnAccount(profile.account_id)) editor ??= createEditor(changeProfile);
+		if (isOwnAccount(profile.account_id)) editor ??= createEditor();
 		editor?.showProfile(profile);
-		updateChildren(card, [
-			summary,
-			editor?.form ?? renderRelations(profile, changeProfile, signal),
-		]);
-	};
-	/** @type {ChangeProfile} */
-	const changeProfile = async (method, path, body) => {
-		const key = generateKey();
-		const sendChange = () => retryCall(() => callApi(method, path, body, {key}));
-		await (lastChange = lastChange.then(sendChange, sendChange));
-		await loadCard();
+		const actions = editor?.form ?? renderRelations(profile, arePostsHidden, signal, loadCard);
+		updateChildren(card, [summary, actions]);
+		await refreshPosts();
 	};
 	const posts = renderList("No posts yet.");
 	const area = renderScrollArea(card, createElement("h2", {}, "Posts"), posts);
@@ -86,18 +69,31 @@ export function renderProfile(signal, accountId) {
 	});
 	// No cursor reports a deleted post, so only those that the latest load returns are shown.
 	const refreshPosts = serializeCall(async () => {
-		const list = await loadPosts(`/accounts/${accountId}/posts`, minCount, signal);
-		if (!list) return;
+		// The account is not available.
+		if (!posts.isConnected) return;
+		const list = profile?.blocked
+			? null
+			: await loadPosts(`/accounts/${accountId}/posts`, minCount, signal);
+		if (list === undefined) return;
+		const {items = [], next_cursor} = list ?? {};
+		const notice = profile?.blocked
+			? "You have blocked this account."
+			: "These posts are not available.";
 		posts.ariaBusy = null;
-		updateChildren(posts, [
-			...list.items.map(renderPost),
-			...(list.next_cursor ? [moreButton] : []),
-		]);
+		posts.dataset.emptyText = list ? "No posts yet." : notice;
+		updateChildren(posts, [...items.map(renderPost), ...(next_cursor ? [moreButton] : [])]);
+		if (arePostsHidden === !list) return;
+		arePostsHidden = !list;
+		loadCard();
 	}, signal);
 	postDeleted.addListener(loadSummary, signal);
 	entryAcknowledged.addListener(result => {
 		if (isOwn && "post_id" in result) refreshPosts().then(loadSummary);
 	}, signal);
+	changeAcknowledged.addListener(
+		({path}) => /^\/(accounts|blocks|following)/.test(path) && loadCard(),
+		signal,
+	);
 	loadCard();
 	keepRefreshing(refreshPosts);
 	// Sign out must not wait for an answer from the terminal.
@@ -128,47 +124,56 @@ function renderCounts(profile) {
 }
 
 /** @type {RenderActions} */
-function renderRelations({account_id, following, blocked}, changeProfile, signal) {
-	const toggleFollow = () =>
-		following
-			? changeProfile("DELETE", `/following/${account_id}`)
-			: changeProfile("PUT", `/following/${account_id}`, {backfill_count: BACKFILL_COUNT});
-	const toggleBlock = () => changeProfile(blocked ? "DELETE" : "PUT", `/blocks/${account_id}`);
+function renderRelations({account_id, following, blocked}, arePostsHidden, signal, loadCard) {
+	/** @type {(label: string, className: string, isSet: boolean, path: string, body?: object) => HTMLElement} */
+	const renderToggle = (label, className, isSet, path, body) =>
+		renderButton(label, className, () =>
+			sendChange(label, isSet ? "DELETE" : "PUT", `${path}/${account_id}`, body).then(loadCard),
+		);
+	const isReachable = !blocked && !arePostsHidden;
 	return createElement(
 		"div",
 		"actions",
-		renderButton(following ? "Unfollow" : "Follow", following ? "" : "primary", toggleFollow),
-		renderButton("Message", "", () => openConversation({member_ids: [account_id]}, signal)),
-		renderButton(blocked ? "Unblock" : "Block", "link", toggleBlock),
+		following
+			? renderToggle("Unfollow", "", true, "/following")
+			: isReachable &&
+					renderToggle("Follow", "primary", false, "/following", {backfill_count: BACKFILL_COUNT}),
+		isReachable &&
+			renderButton("Message", "", () => openConversation({member_ids: [account_id]}, signal)),
+		renderToggle(blocked ? "Unblock" : "Block", "link", blocked, "/blocks"),
 		renderReportButton(`account-${account_id}`),
 	);
 }
 
-/**
- * Returns the form of the own profile. It stays on the screen, so no update erases what is typed.
- * @param {ChangeProfile} changeProfile
- */
-function createEditor(changeProfile) {
+/** Returns the form of the own profile. It stays on the screen, so no update erases what is typed. */
+function createEditor() {
 	const nameField = renderField("Name", {name: "display_name", dir: "auto"});
 	const nameInput = /** @type {HTMLInputElement} */ (nameField.lastElementChild);
 	const bioInput = createElement("textarea", {name: "bio", dir: "auto"});
 	/** @type {Record<string, string | undefined>} What each input had when it was last filled or saved. */
 	const savedFields = {display_name: "", bio: ""};
-	const path = "/accounts/me/avatar";
+	const path = `${OWN_PATH}/avatar`;
 	const photoButton = renderFileButton("Change photo", "image/*", async source => {
-		const file = await prepareFile(source, AVATAR_EDGE_PX);
-		await changeProfile("PUT", path, {media_id: await retryCall(() => uploadFile(file, "avatar"))});
+		const {prepareFile} = await import("../file-preparation.js");
+		const file = await storeFile({
+			...(await prepareFile(source, AVATAR_EDGE_PX)),
+			key: generateKey(),
+		});
+		await sendChange("Profile photo", "PUT", path, undefined, [file]);
 	});
-	const removeButton = renderButton("Remove photo", "link", () => changeProfile("DELETE", path));
+	const removeButton = renderButton("Remove photo", "link", () =>
+		sendChange("Profile photo", "DELETE", path),
+	);
 	const form = renderForm(
 		"stack",
-		async fields => {
+		fields => {
 			// Another device may have changed the other fields.
 			const changes = Object.entries(fields).filter(([name, text]) => text !== savedFields[name]);
+			const change = sendChange("Profile", "PATCH", OWN_PATH, Object.fromEntries(changes));
 			changes.forEach(([name, text]) => (savedFields[name] = text));
-			await changeProfile("PATCH", "/accounts/me", Object.fromEntries(changes)).catch(error => {
-				changes.forEach(([name]) => delete savedFields[name]);
-				throw error;
+			change.then(isSaved => {
+				if (isSaved) showToast("Your profile is saved.");
+				else changes.forEach(([name]) => delete savedFields[name]);
 			});
 		},
 		nameField,
@@ -187,7 +192,9 @@ function createEditor(changeProfile) {
 		removeButton.hidden = !profile.avatar;
 		for (const input of [nameInput, bioInput]) {
 			if (input.value !== savedFields[input.name]) continue;
-			input.value = input === bioInput ? profile.bio : profile.display_name;
+			input.value = Object.assign({...profile}, ...listChanges(OWN_PATH).map(it => it.body))[
+				input.name
+			];
 			// The input has normalized the line breaks.
 			savedFields[input.name] = input.value;
 		}

@@ -1,8 +1,8 @@
 // The controls with which users protect themselves from other accounts.
 
-import {callApi, generateKey, loadResource} from "../api.js";
+import {loadResource} from "../api.js";
 import {createElement, showToast} from "../dom.js";
-import {getTitle} from "./chats.js";
+import {sendChange} from "../outbox.js";
 import {
 	appendPage,
 	renderButton,
@@ -13,12 +13,8 @@ import {
 	renderList,
 	renderScrollArea,
 } from "./components.js";
+import {getTitle} from "./descriptions.js";
 
-const POLICIES = {
-	everyone: "Everyone",
-	requests: "Everyone, but strangers as requests",
-	following: "Only people I follow",
-};
 const REASONS = {
 	harassment: "Harassment",
 	spam: "Spam",
@@ -26,55 +22,11 @@ const REASONS = {
 	other: "Other",
 };
 const ID_LENGTH = 22;
-/** The web client mutes until the user ends that. */
-const MUTE_END = "2200-01-01T00:00:00Z";
 
 /** @param {Record<string, string>} labels By value. */
-function renderSelect(labels, name = "") {
+export function renderSelect(labels, name = "") {
 	const options = Object.entries(labels).map(([value, label]) => new Option(label, value));
 	return createElement("select", {name}, ...options);
-}
-
-/** @param {AbortSignal} signal */
-export function renderPolicyField(signal) {
-	const path = "/accounts/me/settings";
-	const select = Object.assign(renderSelect(POLICIES), {disabled: true});
-	const loadPolicy = async () =>
-		Object.assign(select, {
-			value: (await loadResource(path, signal)).conversations_from,
-			disabled: false,
-		});
-	select.onchange = () => {
-		select.disabled = true;
-		callApi("PATCH", path, {conversations_from: select.value}).finally(loadPolicy);
-	};
-	loadPolicy();
-	return createElement(
-		"div",
-		"stack",
-		createElement("label", {}, "Who can start a chat with me", select),
-	);
-}
-
-/**
- * Returns the buttons that accept, mute and hide a conversation. An event brings the result of each.
- * @param {Conversation} conversation
- */
-export function renderChatControls({conversation_id, state, muted_until}) {
-	/** @type {(label: string, body: object, url?: string) => HTMLElement} */
-	const renderChange = (label, body, url) =>
-		renderButton(label, "", async () => {
-			await callApi("PUT", `/conversations/${conversation_id}/settings`, body);
-			if (url) location.assign(url);
-		});
-	return createElement(
-		"div",
-		"actions",
-		state !== "active" &&
-			renderChange(state === "request" ? "Accept" : "Show chat", {state: "active"}),
-		renderChange(muted_until ? "Unmute" : "Mute", {muted_until: muted_until ? null : MUTE_END}),
-		state !== "hidden" && renderChange("Hide chat", {state: "hidden"}, "#/chats"),
-	);
 }
 
 /** @type {View} */
@@ -102,15 +54,12 @@ export function renderReport(_, id) {
 		[`${kind}_id`]: value.slice(0, ID_LENGTH),
 		sequence: Number(value.slice(ID_LENGTH)) || undefined,
 	};
-	/** @type {Record<string, string>} A repeat of the same report has its key. */
-	const keys = {};
 	const form = renderForm(
 		"stack",
 		async fields => {
-			const key = (keys[JSON.stringify(fields)] ??= generateKey());
-			await callApi("POST", "/reports", {...target, ...fields}, {key});
-			showToast("Your report is sent.");
+			const change = sendChange("Report", "POST", "/reports", {...target, ...fields});
 			history.back();
+			if (await change) showToast("Your report is sent.");
 		},
 		createElement(
 			"small",
@@ -120,6 +69,7 @@ export function renderReport(_, id) {
 		createElement("label", {}, "Reason", renderSelect(REASONS, "reason")),
 		renderField("Comment (optional)", {name: "comment", maxLength: 300, dir: "auto"}),
 		renderSubmitButton("Send report"),
+		renderButton("Cancel", "", () => history.back()),
 	);
 	return [renderHeader("Report"), renderScrollArea(form)];
 }

@@ -1,8 +1,8 @@
 // The account's blocks, password and deletion.
 
-import {callApi, generateKey, loadResource, retryCall} from "../api.js";
+import {callApi, generateKey, getResource, serializeCall} from "../api.js";
 import {createElement, showToast} from "../dom.js";
-import {credentials, setCodeReminder} from "../session.js";
+import {changeAcknowledged, listChanges, outboxChanged, sendChange} from "../outbox.js";
 import {handleRevocation} from "../sign-out.js";
 import {
 	appendPage,
@@ -16,7 +16,15 @@ import {
 	renderSubmitButton,
 } from "./components.js";
 import {renderPushSwitch} from "./push-switch.js";
-import {downloadExport, renderPolicyField} from "./safety.js";
+import {endRecoveryCode} from "./recovery.js";
+import {downloadExport, renderSelect} from "./safety.js";
+
+const SETTINGS_PATH = "/accounts/me/settings";
+const POLICIES = {
+	everyone: "Everyone",
+	requests: "Everyone, but strangers as requests",
+	following: "Only people I follow",
+};
 
 /**
  * The last password change, while it is unknown whether it was saved.
@@ -60,7 +68,8 @@ export function renderSettings(signal) {
 async function changePassword(fields) {
 	const json = JSON.stringify(fields);
 	if (unresolvedChange?.json !== json) unresolvedChange = {json, key: generateKey()};
-	await callApi("PUT", "/accounts/me/password", fields, unresolvedChange).catch(error => {
+	const sendRequest = () => callApi("PUT", "/accounts/me/password", fields, unresolvedChange);
+	await endRecoveryCode(sendRequest).catch(error => {
 		if (!error.isRetryable || error.code === "suspended") unresolvedChange = undefined;
 		else
 			error.message += " The password may be changed already: submit the form again to find out.";
@@ -69,26 +78,59 @@ async function changePassword(fields) {
 	unresolvedChange = undefined;
 }
 
+/**
+ * Makes `property` of `control` show the setting `name`, or its unsent change, and save a new value.
+ * @param {any} control
+ * @param {"checked" | "value"} property
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+function bindSetting(control, property, name, signal) {
+	/** @type {Record<string, unknown>} */
+	let settings = {};
+	const showSetting = () => {
+		const value = Object.assign({...settings}, ...listChanges(SETTINGS_PATH).map(it => it.body))[
+			name
+		];
+		Object.assign(control, {[property]: value, disabled: value === undefined});
+	};
+	const loadSetting = serializeCall(async () => {
+		settings = await getResource(SETTINGS_PATH, signal);
+		showSetting();
+	}, signal);
+	control.onchange = () => {
+		try {
+			sendChange("Privacy setting", "PATCH", SETTINGS_PATH, {[name]: control[property]});
+		} finally {
+			showSetting();
+		}
+	};
+	changeAcknowledged.addListener(({path, body}) => {
+		if (path !== SETTINGS_PATH) return;
+		Object.assign(settings, body);
+		loadSetting();
+	}, signal);
+	outboxChanged.addListener(showSetting, signal);
+	showSetting();
+	loadSetting();
+}
+
 /** @param {AbortSignal} signal */
 function renderSharingSwitch(signal) {
-	const path = "/accounts/me/settings";
-	const input = createElement("input", {type: "checkbox", disabled: true});
-	/** @param {{share_read_position: boolean}} settings */
-	const showSettings = ({share_read_position}) =>
-		Object.assign(input, {checked: share_read_position, disabled: false});
-	input.onchange = async () => {
-		const share_read_position = input.checked;
-		input.disabled = true;
-		const key = generateKey();
-		showSettings(
-			await retryCall(() => callApi("PATCH", path, {share_read_position}, {key})).catch(error => {
-				showSettings({share_read_position: !share_read_position});
-				throw error;
-			}),
-		);
-	};
-	loadResource(path, signal).then(showSettings);
+	const input = createElement("input", {type: "checkbox"});
+	bindSetting(input, "checked", "share_read_position", signal);
 	return createElement("label", "switch", input, "Show others that I have read their messages");
+}
+
+/** @param {AbortSignal} signal */
+function renderPolicyField(signal) {
+	const select = renderSelect(POLICIES);
+	bindSetting(select, "value", "conversations_from", signal);
+	return createElement(
+		"div",
+		"stack",
+		createElement("label", {}, "Who can start a chat with me", select),
+	);
 }
 
 function renderPasswordForm() {
@@ -97,9 +139,11 @@ function renderPasswordForm() {
 		async fields => {
 			await changePassword(fields);
 			form.reset();
-			setCodeReminder(credentials?.account_id);
-			showToast("Your password is changed, and your other devices are signed out.");
+			showToast(
+				"Your password is changed, and your other devices are signed out. Get a new recovery code.",
+			);
 		},
+		createElement("small", {}, "A new password ends your recovery code."),
 		renderPasswordField("Current password", "current_password", "current-password"),
 		renderPasswordField("New password", "password", "new-password"),
 		renderSubmitButton("Change password"),

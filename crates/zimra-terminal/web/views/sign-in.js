@@ -2,10 +2,11 @@
 
 import {callApi} from "../api.js";
 import {createElement, getElement} from "../dom.js";
-import {replaceCredentials, setCodeReminder, signOutNotice} from "../session.js";
+import {codeReminders, isInvitationOpen, replaceCredentials, signOutNotice} from "../session.js";
 import {renderButton, renderField, renderForm, renderPasswordField} from "./components.js";
 
 export function renderSignIn() {
+	const invitation = isInvitationOpen() && "Sign in or create an account to see your invitation.";
 	return renderForm(
 		"stack sign-in",
 		async ({path, handle, password}) => {
@@ -13,12 +14,16 @@ export function renderSignIn() {
 				handle: handle.trim().replace(/^@/, ""),
 				password,
 			});
-			if (path === "/accounts") setCodeReminder(result.account_id);
+			if (path === "/accounts") codeReminders.set(result.account_id, true);
 			replaceCredentials(result);
 		},
 		createElement("img", {src: "/icon.svg", alt: "", width: 84, height: 84}),
 		createElement("h1", {}, "Zimra"),
-		createElement("p", {}, signOutNotice || "Posts and chats, served by the satellite overhead."),
+		createElement(
+			"p",
+			{},
+			invitation || signOutNotice || "Posts and chats, served by the satellite overhead.",
+		),
 		renderField("Handle", {
 			name: "handle",
 			required: true,
@@ -28,8 +33,10 @@ export function renderSignIn() {
 		renderPasswordField("Password", "password", "current-password"),
 		createElement("button", {className: "primary", name: "path", value: "/sessions"}, "Sign in"),
 		createElement("button", {name: "path", value: "/accounts"}, "Create account"),
-		renderButton("Recover an account", "link", async () =>
-			getElement("screen").replaceChildren((await import("./recovery.js")).renderRecovery()),
-		),
+		renderButton("Recover an account", "link", async () => {
+			const {renderRecovery} = await import("./recovery.js");
+			history.pushState(null, "");
+			getElement("screen").replaceChildren(renderRecovery());
+		}),
 	);
 }

@@ -1,18 +1,19 @@
 // A post with its replies.
 
-import {callApi, getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
-import {createElement, updateChildren} from "../dom.js";
-import {enqueueWrite, entryAcknowledged} from "../outbox.js";
+import {getResource, ignoreNotFound, keepRefreshing, serializeCall} from "../api.js";
+import {createElement, getScreenUrl, updateChildren} from "../dom.js";
+import {hasDraft} from "../drafts.js";
+import {enqueueWrite, entryAcknowledged, sendChange} from "../outbox.js";
 import {getPreviousUrl} from "../scroll.js";
 import {isOwnAccount} from "../session.js";
 import {
 	renderButton,
-	renderComposer,
 	renderConfirmedButton,
 	renderHeader,
 	renderList,
 	renderScrollArea,
 } from "./components.js";
+import {renderComposer} from "./composer.js";
 import {
 	PAGE_POST_COUNT,
 	POSTS_PATH,
@@ -30,7 +31,7 @@ export function renderThread(signal, postId) {
 	const newReplies = createElement("div", "new-replies");
 	const heading = createElement("h2", {}, "Replies");
 	const section = createElement("section", {hidden: true}, heading, replies, newReplies);
-	const composer = renderComposer("Write a reply", "Reply", (text, files) => {
+	const composer = renderComposer("Write a reply", "Reply", signal, ({text, files}) => {
 		enqueueWrite({path: POSTS_PATH, body: {text, reply_to: postId}, files});
 		pending.scrollIntoView({block: "end"});
 	});
@@ -45,7 +46,9 @@ export function renderThread(signal, postId) {
 		const element = renderPost(reply);
 		if (!isOwnAccount(reply.author.account_id) && !element.querySelector(".removal")) {
 			const removeReply = () =>
-				callApi("DELETE", `/posts/${postId}/replies/${reply.post_id}`).then(refreshReplies);
+				sendChange("Removal", "DELETE", `/posts/${postId}/replies/${reply.post_id}`).then(
+					refreshReplies,
+				);
 			const button = renderConfirmedButton(
 				"Remove",
 				"Remove this reply from your post?",
@@ -68,7 +71,7 @@ export function renderThread(signal, postId) {
 		replies.classList.toggle("removable", !!post && isOwnAccount(post.author.account_id));
 		section.hidden = !post;
 		// The user can still copy a draft.
-		composer.hidden = !post && !composer.querySelector("textarea")?.value;
+		composer.hidden = !post && !hasDraft(getScreenUrl());
 		updateChildren(parent, post ? [renderPost(post)] : []);
 		const unlisted = ownReplies.filter(reply => reply && isUnlisted(reply.post_id));
 		updateChildren(newReplies, unlisted.map(renderPost));
@@ -87,7 +90,7 @@ export function renderThread(signal, postId) {
 	postDeleted.addListener(refreshPost, signal);
 	// Only the replies may be unreachable.
 	[refreshPost, refreshReplies].forEach(keepRefreshing);
-	const pending = renderPendingEntries(signal, ({body}) => body.reply_to === postId, refreshPost);
+	const pending = renderPendingEntries(signal, ({body}) => body?.reply_to === postId, refreshPost);
 	return [
 		renderHeader("Post", {backUrl: getPreviousUrl()}),
 		renderScrollArea(parent, section, pending),

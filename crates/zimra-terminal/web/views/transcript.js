@@ -2,7 +2,7 @@
 
 import {Annotations, isAnnotation} from "../annotations.js";
 import {MAX_PAGE_ITEMS, loadResource} from "../api.js";
-import {ElementCache, createElement, updateChildren} from "../dom.js";
+import {ElementCache, Emitter, createElement, updateChildren} from "../dom.js";
 import {
 	conversations,
 	inboxChanged,
@@ -11,18 +11,28 @@ import {
 	messagesOmitted,
 } from "../inbox.js";
 import {getMemberName, nameLoaded} from "../names.js";
-import {entryAcknowledged, listEntries, outboxChanged, removeEntry} from "../outbox.js";
-import {isOwnAccount} from "../session.js";
-import {renderBubble} from "./bubble.js";
-import {describeMessage} from "./chats.js";
+import {
+	changeAcknowledged,
+	entryAcknowledged,
+	listChanges,
+	listEntries,
+	outboxChanged,
+	removeEntry,
+} from "../outbox.js";
+import {credentials, isOwnAccount} from "../session.js";
+import {getMessagePath, renderBubble} from "./bubble.js";
 import {renderButton, renderEntry} from "./components.js";
+import {describeMessage} from "./descriptions.js";
 
 const MAX_EDIT_AGE_MS = 15 * 60 * 1000;
 /** The further pages that a chat loads in order to open at its first unread message. */
 const MAX_UNREAD_PAGE_COUNT = 5;
+/** Edits and reactions can fill a page, so a load continues until it has this many other records. */
+const MIN_LOADED_MESSAGE_COUNT = 20;
 
 /** The stored messages of a conversation, followed by those in the outbox. */
 export class Transcript {
+	messagesRendered = new Emitter();
 	/**
 	 * Sorted by sequence number. Index `i` is child `i` of `#log`.
 	 * @type {Message[]}
@@ -33,9 +43,12 @@ export class Transcript {
 	#quotedMessages = new Map();
 	#bubbles = new ElementCache();
 	#pickerSequence = 0;
+	#canWrite = true;
 	#log = createElement("div", {className: "messages", role: "log"});
 	#pending = createElement("div", "messages");
-	#olderButton = renderButton("Show earlier messages", "link more", () => this.#loadOlderPage());
+	#olderButton = renderButton("Show earlier messages", "link more", () =>
+		this.#loadOlderMessages(),
+	);
 	#olderQuery = "";
 	/** Until then the screen is not at its first position, so it shows nothing to the user. */
 	#isLoaded = false;
@@ -56,7 +69,6 @@ export class Transcript {
 		this.#signal = signal;
 		this.#actions = {
 			...actions,
-			addRecord: record => this.addRecords([record]),
 			togglePicker: sequence => {
 				this.#pickerSequence = sequence === this.#pickerSequence ? 0 : sequence;
 				this.#renderMessages();
@@ -70,16 +82,30 @@ export class Transcript {
 		entryAcknowledged.addListener(result => {
 			if ("sequence" in result) this.addRecords([result]);
 		}, signal);
+		changeAcknowledged.addListener(
+			({result}) => result?.sequence && this.addRecords([result]),
+			signal,
+		);
 		messageDeleted.addListener(({conversation_id, deleted_sequence}) => {
 			if (conversation_id !== conversationId) return;
 			this.#annotations.addDeletion(deleted_sequence);
 			this.#renderMessages();
 		}, signal);
 		messagesOmitted.addListener(id => id === conversationId && this.loadMessages(), signal);
-		outboxChanged.addListener(() => this.#updatePending(), signal);
+		outboxChanged.addListener(() => {
+			this.#renderMessages();
+			this.#updatePending();
+		}, signal);
 		inboxChanged.addListener(() => this.#renderMessages(), signal);
 		nameLoaded.addListener(() => this.#renderMessages(), signal);
 		this.#updatePending();
+	}
+
+	/** @param {boolean} canWrite Whether the conversation takes the user's records. */
+	setWritable(canWrite) {
+		if (canWrite === this.#canWrite) return;
+		this.#canWrite = canWrite;
+		this.#renderMessages();
 	}
 
 	/** Returns the number of the last message from others, and of the last that has reached the screen. */
@@ -103,7 +129,7 @@ export class Transcript {
 		if (this.#olderQuery) this.#messages = [];
 		[this.#olderQuery, this.#isLoaded] = ["", false];
 		this.#renderMessages();
-		await this.#loadOlderPage();
+		await this.#loadOlderMessages();
 		const {read_sequence = 0, unread_count} = conversations.get(this.#conversationId) ?? {};
 		for (let count = 0; unread_count && count < MAX_UNREAD_PAGE_COUNT; count += 1) {
 			if (this.#olderButton.hidden || this.#messages[0]?.sequence <= read_sequence + 1) break;
@@ -129,6 +155,13 @@ export class Transcript {
 		if (records.some(record => record.idempotency_key)) this.#updatePending();
 	}
 
+	async #loadOlderMessages() {
+		let count = await this.#loadOlderPage();
+		while (count < MIN_LOADED_MESSAGE_COUNT && !this.#olderButton.hidden)
+			count += await this.#loadOlderPage(`&limit=${MAX_PAGE_ITEMS}`);
+	}
+
+	/** Returns the number of the page's records that are shown by themselves. */
 	async #loadOlderPage(options = "") {
 		const signal = AbortSignal.any([this.#signal, this.#pageController.signal]);
 		/** @type {List<Message>} */
@@ -136,6 +169,7 @@ export class Transcript {
 		this.addRecords(page.items);
 		this.#olderQuery = `?cursor=${page.next_cursor}`;
 		this.#olderButton.hidden = !page.next_cursor;
+		return page.items.filter(record => !isAnnotation(record)).length;
 	}
 
 	#updatePending() {
@@ -151,20 +185,26 @@ export class Transcript {
 	}
 
 	#renderMessages() {
+		const changes = listChanges();
 		const bubbles = this.#messages.map(message => {
-			const state = this.#describeBubble(this.#annotations.updateMessage(message));
+			const path = getMessagePath(message);
+			const ownChanges = changes.filter(it => it.path === path || it.path === `${path}/reaction`);
+			const current = ownChanges.reduce(applyChange, this.#annotations.updateMessage(message));
+			const state = this.#describeBubble(current, ownChanges.length > 0);
 			return this.#bubbles.getElement(message.sequence, state, previous =>
 				renderBubble(state, this.#actions, previous),
 			);
 		});
 		updateChildren(this.#log, bubbles);
+		this.messagesRendered.emit();
 	}
 
 	/**
 	 * @param {Message} message
+	 * @param {boolean} hasUnsentChange
 	 * @returns {BubbleState}
 	 */
-	#describeBubble(message) {
+	#describeBubble(message, hasUnsentChange) {
 		const {conversation_id, sequence, sender_id, reply_to_sequence} = message;
 		const {
 			kind,
@@ -176,6 +216,8 @@ export class Transcript {
 		const delivery = sequence <= peer_delivered_sequence ? "Delivered" : "Sent";
 		return {
 			message,
+			hasUnsentChange,
+			canWrite: this.#canWrite,
 			text:
 				(message.withheld ? null : (message.edit?.text ?? message.text)) ??
 				describeMessage(message),
@@ -184,15 +226,16 @@ export class Transcript {
 				(kind === "group" &&
 					!!members?.some(it => it.role === "admin" && isOwnAccount(it.account_id))),
 			senderName: !isOwn && kind === "group" ? getMemberName(conversation_id, sender_id) : "",
-			quote: reply_to_sequence ? this.#describeQuote(reply_to_sequence) : undefined,
+			quote: reply_to_sequence ? this.describeQuote(reply_to_sequence) : undefined,
 			receipt: isOwn && kind === "direct" && (sequence <= peer_read_sequence ? "Read" : delivery),
-			isEditable: isOwn && Date.now() - Date.parse(message.created_at) < MAX_EDIT_AGE_MS,
+			isEditable:
+				isOwn && this.#canWrite && Date.now() - Date.parse(message.created_at) < MAX_EDIT_AGE_MS,
 			hasPicker: sequence === this.#pickerSequence,
 		};
 	}
 
 	/** @param {number} sequence */
-	#describeQuote(sequence) {
+	describeQuote(sequence) {
 		const quoted =
 			this.#messages.find(message => message.sequence === sequence) ??
 			this.#quotedMessages.get(sequence);
@@ -212,4 +255,19 @@ export class Transcript {
 		this.#quotedMessages.set(sequence, quoted);
 		this.#renderMessages();
 	}
+}
+
+/**
+ * Returns `message` with an edit or reaction of the outbox.
+ * @param {Message} message
+ * @param {OutboxEntry} change
+ * @returns {Message}
+ */
+function applyChange(message, {method, path, body: {text = "", emoji} = {}}) {
+	if (message.kind !== "text") return message;
+	if (method === "PATCH") return {...message, edit: {sequence: 0, text}};
+	if (!path.endsWith("/reaction")) return message;
+	const reactions = message.reactions?.filter(it => !isOwnAccount(it.account_id)) ?? [];
+	if (emoji) reactions.push({sequence: 0, account_id: `${credentials?.account_id}`, emoji});
+	return {...message, reactions};
 }
