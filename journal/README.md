@@ -117,13 +117,13 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Tuning admission in the load simulator](admission.md)
 - [Short turns](short-turns.md)
 - [Isolating accounts on a shared connection](account-isolation.md)
+- [Charging costly work to its account](costly-work.md)
 - [The excess of an overload stays in the client](client-credit.md)
 - [A starved owner kept its leases](starved-owner.md)
 - [The client's side of a satellite, and the reads of a hot cell](hot-cell.md)
 - [A machine without idle cores](slowdown.md)
 - [When a whole machine is saturated](saturated-machines.md)
 - [The work that a shortage of CPU time creates](work-that-a-shortage-creates.md)
-- [Light satellites sleep on a saturated machine](sleeping-light-satellites.md)
 - [The 2 s and 10 s limits are missed](missed-time-limits.md)
 - [State without a limit](limits-that-others-exhaust.md)
 

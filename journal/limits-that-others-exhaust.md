@@ -19,3 +19,15 @@ recovery a scan. A former member's inbox row would still stay in its cell.
 
 The rest of K30 has no test. Revocations have no rate limit on purpose: only a live session's commits anything, and sign-ins bound those. Response times
 suggest a home, unless every reply is delayed to the longest route's time. The map's token is fixed. For K26, see [guesser-behind-a-proxy.md](bugs/guesser-behind-a-proxy.md).
+
+## The other entries that stay
+
+These were analysed, and nothing was built. Each holds information that a promise needs at any age, so it can only move to the archive, which changes what a read needs during an outage.
+
+| What stays | The promise that needs it | What a fix takes |
+|---|---|---|
+| A conversation's header | Its next sequence number, and the proof that a UUIDv7 key is new | Archive the headers of idle conversations, as those of reply lists are. The first send to one then needs two archive holders, which today it does not. |
+| An evicted row | The read position, and no repeated event | Archive it under its key. Every new row of an inbox that has ever been full then needs a search, so a notice can no longer be applied in one command. |
+| A far member's last suspension notice | A late notice must not suspend a reinstated account | One applied position for each source cell instead. That needs the notices of one cell in order, which the outbox does not give. |
+| The omission of a removed reply's notification | An omitted item never returns during an outage | A background search of the author's notifications, which erases the record. A deleted actor's can be erased once a page asks its cell whether it is deleted or only suspended. |
+| A row's unread exclusions | An exact `unread_count` after any read position | Keep only the count of the oldest, and recount when a position falls among them. That list then needs the conversation's cell. Which of n unread records are excluded takes up to n bits, and a row stores about that. |

@@ -132,6 +132,11 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [Retries of a group's notices stopped their cell](backlog-stopped-its-cell.md)
 - [The blocks of an account with many groups stopped its cell (limit-1)](blocks-visited-every-group.md)
 - [A list of long, edited messages exceeded a frame (limit-3, chat-7)](list-reply-exceeded-a-frame.md)
+- [One reaction made every page read 1,000 further records (limit-2)](reaction-amplified-every-page.md)
+- [The lists of a large inbox failed other accounts' writes (limit-5)](long-list-stopped-writes.md)
+- [A burst of large groups stopped its cell (limit-9)](large-groups-stopped-their-cell.md)
+- [One account's paging failed other accounts' feeds (feed-2)](paging-failed-other-feeds.md)
+- [Large sends with random keys ruined their cell's goodput (T7)](random-keys-doubled-the-log.md)
 - [A list cost its rows times the account's blocks (limit-4)](list-cost-rows-times-blocks.md)
 - [Merged notices formed a log entry that no link carried (limit-6)](notices-exceeded-a-frame.md)
 - [A block did not stop messages in a shared group](block-in-a-shared-group.md)
@@ -363,9 +368,6 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A deletion was acknowledged before its peers' cells knew of it](deletion-preceded-its-peers-cells.md)
 - [Late and lost deliveries](late-and-lost.md)
 - [One lost packet made a write's answer late](lost-packet-made-an-answer-late.md)
-- [Clients left a satellite that was only slow](clients-left-a-slow-satellite.md)
-- [A forwarded refusal had no delay, and an expired call ran](forwarded-refusals-and-expired-calls.md)
-- [Only a starved worker could answer its writes](starved-worker-answered-late.md)
 - [A newcomer became admin before a founding member](newcomer-promoted-before-founder.md)
 - [A slow cell's writes waited behind its notices (T8)](writes-waited-behind-notices.md)
 - [The bound on received post notices restarted at each tick](relayed-notices-had-no-bound.md)

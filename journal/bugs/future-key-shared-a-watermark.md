@@ -13,3 +13,6 @@ clients7-1 and clients7-6. Found by a model tester of the HTTP API, on real proc
 So they fail while two archive holders are down. The account's other writes are not affected.
 
 **Tests.** `refused_send_with_a_future_key_makes_no_post_need_the_archive` and the last assertion of `wrong_password_with_a_future_key_makes_no_write_of_the_owner_search_the_archive` failed without the fix.
+
+**Open (H10).** Not built: store failures under a scope of their own, which a correct password searches only if the password has changed since one was stored. A failure's only effect is to refuse its key after such a change.
+That needs a stored flag for each account, and a second search for the results from before the upgrade. Scopes by the key's time do not help, because the guesser chooses it.

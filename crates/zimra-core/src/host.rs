@@ -172,6 +172,10 @@ impl Host for WorkerHost {
         Box::pin(async move { scheduler.admit_task(class, cell.0.into(), deadline).await })
     }
 
+    fn release_permit(&self) {
+        drop(self.worker.take_task_permit());
+    }
+
     fn get_queue_delay(&self) -> Duration {
         self.scheduler.admission.borrow().get_queue_delay()
     }

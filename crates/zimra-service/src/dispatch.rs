@@ -15,8 +15,8 @@ use crate::{
     recovery,
 };
 use crate::{
-    accounts, archive, clock, handoff_flush, media, messaging, moderation, outbox, publishing,
-    standby,
+    accounts, archive, clock, costs, handoff_flush, media, messaging, moderation, outbox,
+    publishing, standby,
 };
 
 const IMPORT_OPTIONS: CallOptions = CallOptions {
@@ -101,6 +101,18 @@ impl Service {
         if standby::needs_standby(&request.operation) {
             return Box::pin(self.handle_with_standby(request, terminal)).await;
         }
+        if costs::may_be_costly(&request.operation) {
+            return Box::pin(self.handle_costly_request(request, terminal)).await;
+        }
+        self.dispatch_request(request, terminal).await
+    }
+
+    async fn handle_costly_request(
+        &self,
+        request: &Request,
+        terminal: u64,
+    ) -> Result<Response, Error> {
+        let _running_read = self.admit_request(request).await?;
         self.dispatch_request(request, terminal).await
     }
 
@@ -323,6 +335,7 @@ impl Service {
             outbox::list_metrics(self),
             archive::list_metrics(self),
             push::list_metrics(self),
+            costs::list_metrics(self),
         ]
         .concat()
     }

@@ -128,6 +128,9 @@ pub trait Host {
         cell: CellId,
     ) -> LocalBoxFuture<'static, Result<Permit, Error>>;
 
+    /// Stops counting the running request as unfinished work of its class.
+    fn release_permit(&self);
+
     /// Creates `cell` unless it exists, and resolves once it is active.
     fn create_cell(&self, cell: CellId) -> LocalBoxFuture<'static, Result<(), Error>>;
 

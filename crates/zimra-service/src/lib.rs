@@ -5,7 +5,7 @@
 //! - [`Host`] is all that a handler can do: read and propose to local cells, and send a
 //!   [`CellCall`] or [`WorkerCall`]. The node core implements it.
 //! - The modules `accounts`, `messaging`, `publishing` and `media` implement the API. `writes` runs their
-//!   writes, `outbox` delivers notices between cells, and `archive` stores old records.
+//!   writes, `outbox` delivers notices between cells, `archive` stores old records, and `costs` makes accounts take turns at costly work.
 //!
 //! The core runs a request again on the next holder after a lease change, so every handler is
 //! idempotent.
@@ -17,6 +17,7 @@ mod batching;
 mod block_filter;
 mod calls;
 mod clock;
+mod costs;
 mod dispatch;
 mod handoff_flush;
 mod host;

@@ -3,19 +3,27 @@
 //! These functions start on the holder of the stream's home cell. A read finishes even if the lease
 //! moves while it waits for the archive.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{Either, select, try_join};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
-use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
+use zimra_social::messaging::RecordFilter;
 use zimra_social::streams::{Append, AppendOutcome, Record, RecordId, ResultQuery, StreamKey};
 use zimra_social::{AppendCommand, CellState, Outcome};
 
 use crate::Service;
 use crate::archive::{self, ArchiveRead, IndexMatch, Quorum};
+use crate::costs::Payer;
 use crate::service::require_output;
+
+/// It is shorter than the time from a record's commit to that of its archiving.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The result of a write, or of the first write with the same idempotency key.
 #[derive(Clone, Debug)]
@@ -25,6 +33,14 @@ pub(crate) struct StoredRecord {
     pub(crate) record: Record,
     /// For a retry, it describes the retry's own commit.
     pub(crate) receipt: Receipt,
+}
+
+/// A read that needs only a part of its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordSearch {
+    pub(crate) filter: RecordFilter,
+    /// It takes turns with other accounts at the archive.
+    pub(crate) payer: Payer,
 }
 
 /// The result of a search for an idempotency key. It remains true.
@@ -68,14 +84,37 @@ impl Service {
             state.streams.find_tail_key(stream, &record).map(drop).ok_or(error)
         })?;
         let mut searches = searches.cloned().unwrap_or_default();
-        let (mut checked_sequence, mut refusal_query) = (0, None::<Box<ResultQuery>>);
+        let (checked_sequence, mut refusal_query) = (Cell::new(0), None::<Box<ResultQuery>>);
+        if searches.lookup.is_none() && self.needs_first_search(stream, &record) {
+            // A proposal would only ask for this search, and put the record into the log twice.
+            searches = Box::pin(self.search_earlier_copies(stream, &record)).await?;
+            refusal_query = searches.refusal_query.take();
+        }
+        if let Some(&KeyLookup::AbsentThrough(sequence)) = searches.lookup.as_deref() {
+            checked_sequence.set(sequence);
+            searches.lookup = None;
+        }
         loop {
             let build_entry = || {
+                let checked_sequence = checked_sequence.get();
                 build_command(Append { stream, record: record.clone(), checked_sequence }).into()
             };
             let cell = stream.get_home_cell();
-            let (outcome, receipt) =
-                self.propose_once(cell, refusal_query.as_deref(), build_entry).await?;
+            let (outcome, receipt) = {
+                let proposal = pin!(self.propose_once(
+                    cell,
+                    Some(record.sender),
+                    refusal_query.as_deref(),
+                    build_entry
+                ));
+                match checked_sequence.get() {
+                    0 => proposal.await?,
+                    _ => {
+                        Box::pin(self.extend_search(stream, &record, &checked_sequence, proposal))
+                            .await?
+                    }
+                }
+            };
             // Boxing the rare paths keeps the future of every send small.
             if let Outcome::NeedsArchiveCheck(_) = outcome {
                 if searches.refusal_query.is_none() {
@@ -105,11 +144,48 @@ impl Service {
                             })?;
                             return Ok(StoredRecord { sequence, record: original, receipt });
                         }
-                        KeyLookup::AbsentThrough(sequence) => checked_sequence = sequence,
+                        KeyLookup::AbsentThrough(sequence) => checked_sequence.set(sequence),
                     }
                 }
             }
         }
+    }
+
+    /// Runs `proposal`, which may wait for its turn. Meanwhile it raises `checked_sequence` over the new
+    /// records of `stream` before they are archived, unless one has the key of `record`.
+    async fn extend_search<T>(
+        &self,
+        stream: StreamKey,
+        record: &Record,
+        checked_sequence: &Cell<u64>,
+        mut proposal: impl Future<Output = T> + Unpin,
+    ) -> T {
+        loop {
+            if let Some(state) = self.host.peek_cell(stream.get_home_cell())
+                && state.streams.get_archived_sequence(stream) <= checked_sequence.get()
+                && state.streams.find_tail_key(stream, record).is_none()
+            {
+                checked_sequence.update(|it| it.max(state.streams.get_last_sequence(stream)));
+            }
+            if let Either::Left((result, _)) =
+                select(&mut proposal, self.sleep_for(SEARCH_INTERVAL)).await
+            {
+                return result;
+            }
+        }
+    }
+
+    /// Returns whether the key of `record` has no time, and only the archive can have its earlier result.
+    fn needs_first_search(&self, stream: StreamKey, record: &Record) -> bool {
+        record.idempotency_key.as_ref().is_some_and(|key| key.get_time_ms().is_none())
+            && self.host.read_cell(stream.get_home_cell()).is_ok_and(|state| {
+                let streams = &state.streams;
+                streams.may_have_archived_key(stream, record)
+                    && streams.find_tail_key(stream, record).is_none()
+                    && streams.build_refusal_query(stream, record).is_none_or(|query| {
+                        streams.find_tail_key(query.get_stream(), &query.build_probe()).is_none()
+                    })
+            })
     }
 
     /// Searches for a stored and for a refused copy of an append, in one round trip to the archive.
@@ -207,16 +283,41 @@ impl Service {
         cell: CellId,
         ranges: &[(StreamKey, RangeInclusive<u64>)],
     ) -> Result<Vec<Vec<(u64, Record)>>, Error> {
+        self.search_ranges(cell, ranges, None).await
+    }
+
+    /// Returns at least those records in the ascending `ranges` of `conversation` that `filter` selects.
+    pub(crate) async fn search_conversation(
+        &self,
+        conversation: ConversationKey,
+        ranges: impl IntoIterator<Item = RangeInclusive<u64>>,
+        filter: RecordFilter,
+        payer: Payer,
+    ) -> Result<Vec<(u64, Record)>, Error> {
+        let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
+        let (cell, search) = (conversation.get_home_cell(), RecordSearch { filter, payer });
+        Ok(self.search_ranges(cell, &ranges, Some(&search)).await?.concat())
+    }
+
+    /// Like [`Self::read_ranges`], for ranges of one conversation if there is a `search`. It may then omit
+    /// the records that its filter does not select.
+    pub(crate) async fn search_ranges(
+        &self,
+        cell: CellId,
+        ranges: &[(StreamKey, RangeInclusive<u64>)],
+        search: Option<&RecordSearch>,
+    ) -> Result<Vec<Vec<(u64, Record)>>, Error> {
         loop {
-            let (read, parts) = plan_read(&*self.host.read_cell(cell)?, ranges);
+            let (read, parts) = plan_read(&*self.host.read_cell(cell)?, ranges, search);
             if read.is_empty() {
                 return Ok(parts.into_iter().map(|part| part.tail_records).collect());
             }
-            if let Some(archived_records) = Box::pin(read.fetch_records(self, cell)).await? {
-                return parts
+            if let Some(archived_records) = Box::pin(read.fetch_records(self, cell, search)).await?
+            {
+                return Ok(parts
                     .into_iter()
-                    .map(|part| part.join_records(&archived_records))
-                    .collect();
+                    .map(|it| it.join_records(&archived_records))
+                    .collect());
             }
         }
     }
@@ -231,6 +332,7 @@ struct DividedRange {
 fn plan_read(
     state: &CellState,
     ranges: &[(StreamKey, RangeInclusive<u64>)],
+    search: Option<&RecordSearch>,
 ) -> (ArchiveRead, Vec<DividedRange>) {
     let mut read = ArchiveRead::default();
     let parts = ranges.iter().cloned().map(|(stream, sequences)| {
@@ -238,24 +340,22 @@ fn plan_read(
             Vec::from_iter(state.streams.list_archived_ids(stream, sequences.clone()));
         read.add_records(state, &archived_ids);
         let tail_records = state.streams.list_tail_records(stream, sequences);
-        let tail_records = tail_records.map(|(sequence, record)| (sequence, record.into_owned()));
-        DividedRange { archived_ids, tail_records: tail_records.collect() }
+        let tail_records = match search {
+            Some(search) => search.filter.select_records(tail_records.collect()),
+            None => {
+                tail_records.map(|(sequence, record)| (sequence, record.into_owned())).collect()
+            }
+        };
+        DividedRange { archived_ids, tail_records }
     });
     let parts = parts.collect();
     (read, parts)
 }
 
 impl DividedRange {
-    fn join_records(
-        self,
-        archived_records: &BTreeMap<RecordId, Record>,
-    ) -> Result<Vec<(u64, Record)>, Error> {
-        let archived_records = self.archived_ids.into_iter().map(|id @ (_, sequence)| {
-            let record = archived_records.get(&id).cloned().ok_or_else(|| {
-                Error::new(ErrorCode::Internal, format!("the archive omitted record {sequence}"))
-            })?;
-            Ok((sequence, record))
-        });
-        archived_records.chain(self.tail_records.into_iter().map(Ok)).collect()
+    fn join_records(self, archived_records: &BTreeMap<RecordId, Record>) -> Vec<(u64, Record)> {
+        let ids = self.archived_ids.into_iter();
+        let records = ids.filter_map(|id| Some((id.1, archived_records.get(&id)?.clone())));
+        records.chain(self.tail_records).collect()
     }
 }

@@ -20,14 +20,15 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::{Either, select};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zimra_protocol::api::{
     ConversationRequest, Operation, PostRequest, Request, Response, ServerFrame,
 };
 use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_FRAME_BYTES, MAX_PAGE_ITEMS, MAX_TEXT_BYTES};
-use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, SessionKey, Token, codec};
+use zimra_protocol::{AccountKey, Error, ErrorCode, SessionKey, Token, codec};
+use zimra_social::accounts::TokenHash;
 
-use crate::accounts::decrypt_session;
+use crate::accounts::{check_session, decrypt_session};
 use crate::{CachedPage, Service};
 
 /// An account starts no read while its running reads have reserved this much.
@@ -40,9 +41,10 @@ const WINDOW_BYTES: usize = 1024 * 1024;
 const MAX_CONNECTION_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// Events wait while all accounts together have this much unacknowledged, which leaves room for replies.
 const MAX_EVENT_BYTES: usize = MAX_CONNECTION_BYTES / 2;
-/// The reads of all refused sessions reserve their bytes under this key, which no account has.
-const REFUSED_ACCOUNT: AccountKey = AccountKey { cell: CellId(0), index: u32::MAX };
-const MAX_REFUSED_SESSION_COUNT: usize = 1024;
+/// Once an account has reserved this much, its reads need a token that is known to be valid, and no longer
+/// count as unfinished work of their class.
+const MAX_UNVERIFIED_BYTES: usize = 1024 * 1024;
+const MAX_VERIFIED_TOKEN_COUNT: usize = 1024;
 /// One acknowledgement covers this much.
 const SEGMENT_BYTES: usize = WINDOW_BYTES / 4;
 /// A cached feed page up to this size is not counted. It costs the client more to request such pages
@@ -76,8 +78,8 @@ struct State {
     accounts: FxHashMap<AccountKey, Usage>,
     /// The frames that wait for [`MAX_EVENT_BYTES`], oldest first. A stream has at most one.
     waiting_frames: VecDeque<WaitingFrame>,
-    /// The sessions whose last read was not authenticated.
-    refused_sessions: FxHashSet<SessionKey>,
+    /// The hashes of the secrets that a holder on another satellite has accepted.
+    verified_tokens: FxHashMap<SessionKey, TokenHash>,
 }
 
 struct WaitingFrame {
@@ -107,6 +109,10 @@ impl Usage {
         self.reserved_bytes < MAX_RESERVED_BYTES
     }
 
+    fn is_lightly_used(&self) -> bool {
+        self.reserved_bytes < MAX_UNVERIFIED_BYTES
+    }
+
     fn can_send(&self) -> bool {
         self.unacknowledged_bytes < WINDOW_BYTES
     }
@@ -128,19 +134,6 @@ impl State {
             self.waiting_frames.retain(|it| !it.waiter.is_canceled());
         }
         self.waiting_frames.push_back(frame);
-    }
-
-    fn record_authentication(&mut self, session: SessionKey, result: &Result<Response, Error>) {
-        match result {
-            Ok(_) => _ = self.refused_sessions.remove(&session),
-            Err(error) if error.code == ErrorCode::Unauthenticated => {
-                if self.refused_sessions.len() >= MAX_REFUSED_SESSION_COUNT {
-                    self.refused_sessions.clear();
-                }
-                self.refused_sessions.insert(session);
-            }
-            Err(_) => {}
-        }
     }
 
     /// Applies `release` to the usage of `account`, and wakes its tasks.
@@ -245,18 +238,18 @@ impl ReplyWindow {
         id: u64,
         request: Request,
         release_permit: impl Fn(),
-        handler: impl AsyncFnOnce(Request) -> Result<Response, Error>,
+        handler: impl AsyncFn(Request) -> Result<Response, Error>,
     ) {
         let result = match request.token.zip(count_reply_items(&request.operation)) {
             None => handler(request).await,
             Some((token, item_count)) => {
                 let read = self.answer_read(
                     service,
-                    id,
+                    (id, request),
                     token,
                     item_count,
                     release_permit,
-                    handler(request),
+                    handler,
                 );
                 let Err(error) = Box::pin(read).await else { return };
                 Err(error)
@@ -265,29 +258,32 @@ impl ReplyWindow {
         (self.0.send_frame)(ServerFrame::Response { id, result });
     }
 
-    /// Sends the response of `read`, unless it fails.
+    /// Sends the response of `handler` to the read `request`, unless it fails.
     async fn answer_read(
         &self,
         service: &Service,
-        id: u64,
+        (id, request): (u64, Request),
         token: Token,
         item_count: u32,
         release_permit: impl Fn(),
-        read: impl Future<Output = Result<Response, Error>>,
+        handler: impl AsyncFn(Request) -> Result<Response, Error>,
     ) -> Result<(), Error> {
         let session = decrypt_session(service, &token)?;
         let account = session.account;
-        // Only the holder checks a token, so a revoked one still names its account here.
-        let is_refused = self.0.state.borrow().refused_sessions.contains(&session);
-        let reserving_account = if is_refused { REFUSED_ACCOUNT } else { account };
-        if !self.check_usage(reserving_account, Usage::can_reserve) {
+        if !self.check_usage(account, Usage::is_lightly_used) {
+            Box::pin(self.verify_token(service, (session, token), &handler)).await?;
             release_permit();
         }
-        self.wait_briefly(service, reserving_account, Usage::can_reserve).await?;
-        let _reservation = self.add_reservation(reserving_account, item_count as usize);
-        let result = read.await;
-        self.0.state.borrow_mut().record_authentication(session, &result);
-        let response = result?;
+        self.wait_briefly(service, account, Usage::can_reserve).await?;
+        let _reservation = self.add_reservation(account, item_count as usize);
+        let response = handler(request).await.inspect_err(|error| {
+            if error.code == ErrorCode::Unauthenticated {
+                let tokens = &mut self.0.state.borrow_mut().verified_tokens;
+                if tokens.get(&session) == Some(&token.hash_secret()) {
+                    tokens.remove(&session);
+                }
+            }
+        })?;
         release_permit();
         self.wait_briefly(service, account, Usage::can_send).await?;
         let size_bytes = codec::measure_size(&response);
@@ -296,6 +292,31 @@ impl ReplyWindow {
         }
         let frame = ServerFrame::Response { id, result: Ok(response) };
         self.send_counted_frame(account, frame, size_bytes);
+        Ok(())
+    }
+
+    /// Fails unless `token` is valid, or has lately been. Any secret with a session's id names its account,
+    /// so the holder is asked with a profile read, which reserves nothing, unless a local replica knows it.
+    async fn verify_token(
+        &self,
+        service: &Service,
+        (session, token): (SessionKey, Token),
+        handler: &impl AsyncFn(Request) -> Result<Response, Error>,
+    ) -> Result<(), Error> {
+        let hash = token.hash_secret();
+        if self.0.state.borrow().verified_tokens.get(&session) == Some(&hash)
+            || (service.host.peek_cell(session.account.cell))
+                .is_some_and(|state| check_session(&state, session, &hash).is_ok())
+        {
+            return Ok(());
+        }
+        let operation = zimra_protocol::api::AccountRequest::GetProfile { account_id: None }.into();
+        handler(Request { token: Some(token), idempotency_key: None, operation }).await?;
+        let tokens = &mut self.0.state.borrow_mut().verified_tokens;
+        if tokens.len() >= MAX_VERIFIED_TOKEN_COUNT {
+            tokens.clear();
+        }
+        tokens.insert(session, hash);
         Ok(())
     }
 
@@ -430,7 +451,9 @@ fn count_reply_items(operation: &Operation) -> Option<u32> {
 mod tests {
     use std::cell::Cell;
 
-    use futures::FutureExt;
+    use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
+    use zimra_protocol::CellId;
     use zimra_protocol::api::SyncPosition;
 
     use super::*;
@@ -515,23 +538,33 @@ mod tests {
     }
 
     #[test]
-    fn reads_of_a_refused_session_reserve_nothing_of_its_account() {
+    fn reads_with_wrong_secrets_leave_the_allowance_to_the_session() {
         let cluster = TestCluster::new();
         let user = TestUser::sign_up(&cluster, "amara", LAGOS);
-        let (window, service) =
-            (ReplyWindow::new(Arc::default(), drop), cluster.get_access_service());
+        let other = TestUser::sign_up(&cluster, "bashir", LAGOS);
+        let wrong_token = Token { session_id: user.token.session_id, ..other.token };
         let position = SyncPosition::Newest;
         let request = user.build_request(PostRequest::GetFeed { position, limit: MAX_PAGE_ITEMS });
-        let start_read = || {
-            let handler = async |_| {
-                service.sleep_for(MAX_WAIT / 10).await;
-                Err(ErrorCode::Unauthenticated.into())
+        for service in [cluster.get_access_service(), cluster.get_holder(user.key.cell)] {
+            let codes = Rc::new(RefCell::new(Vec::new()));
+            let sink = codes.clone();
+            let window = ReplyWindow::new(Arc::default(), move |frame| {
+                if let ServerFrame::Response { result, .. } = frame {
+                    sink.borrow_mut().push(result.err().map(|error| error.code));
+                }
+            });
+            let handler = async |request: Request| {
+                service.sleep_for(MAX_WAIT / 4).await;
+                cluster.send_request(&request).await
             };
-            Box::pin(window.answer_request(&service, 0, request.clone(), || (), handler))
-        };
-        cluster.block_on(start_read());
-        let mut reads = [(); 20].map(|()| start_read());
-        reads.iter_mut().for_each(|read| assert_eq!(read.now_or_never(), None));
-        assert!(window.reserve_items(user.key, 1).now_or_never().is_some());
+            let tokens = [wrong_token; 300].into_iter().chain([user.token; 5]);
+            let reads = FuturesUnordered::from_iter(tokens.map(|token| {
+                let request = Request { token: Some(token), ..request.clone() };
+                window.answer_request(&service, 0, request, || (), &handler)
+            }));
+            cluster.block_on(reads.count());
+            let count_results = |code| codes.borrow().iter().filter(|it| **it == code).count();
+            assert_eq!([None, Some(ErrorCode::Unauthenticated)].map(count_results), [5, 300]);
+        }
     }
 }

@@ -12,6 +12,7 @@ pub mod accounts;
 mod checkpoint;
 mod clock;
 mod command;
+mod command_cost;
 #[cfg(feature = "defects")]
 pub mod defects;
 pub mod engagement;

@@ -168,7 +168,8 @@ checkpoint_fields!(CellState {
     messaging.invites,
     media_holds,
     reported_files,
-    shown_counts,
+    shown_counts.entries,
+    shown_counts.evictions,
     removed_reply_links,
     messaging.conversations.unconfirmed_members,
     messaging.inboxes.withheld.blocks,
@@ -193,6 +194,7 @@ checkpoint_fields!(CellState {
     file_effects,
     discard_counts,
     unmatched_removals,
+    shown_counts.lower_bounds,
 });
 
 impl CellState {

@@ -16,6 +16,7 @@ use super::media::{CheckedFiles, copy_batch_files};
 use super::placement::Placement;
 use super::prefetch::{self, PushRecords, PushedRecords};
 use super::{PartitionId, abandoned_chunks, reconciliation, repair};
+use crate::records::RecordSearch;
 use crate::steps::STEP_BYTES;
 use crate::{CallOptions, Service};
 
@@ -51,6 +52,10 @@ pub struct ReadRecords {
     pub(super) version: u64,
     pub(super) ids: Vec<RecordId>,
 }
+
+/// Like [`ReadRecords`] of one conversation, for the records that a filter selects. It needs release 7.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchRecords(pub(super) ReadRecords, pub(super) RecordSearch);
 
 /// Like [`ReadRecords`], for the record of `stream` that the index has for `key`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +164,7 @@ define_requests! {
         EraseRecords -> (),
         FindDeletedKeys -> Vec<RecordId>,
         AnnouncePeer -> (),
+        SearchRecords -> (u64, Vec<(RecordId, Record)>),
     }
 }
 
@@ -197,6 +203,7 @@ pub(crate) async fn handle_worker_call(
     let (partition, placement) = match *call {
         WorkerCall::WriteBatch(WriteBatch { partition, placement, .. })
         | WorkerCall::ReadRecords(ReadRecords { partition, placement, .. })
+        | WorkerCall::SearchRecords(SearchRecords(ReadRecords { partition, placement, .. }, _))
         | WorkerCall::FindKey(FindKey { partition, placement, .. })
         | WorkerCall::AuditPartition(AuditPartition { partition, placement, .. })
         | WorkerCall::FindMissingRecords(FindMissingRecords { partition, placement, .. }) => {
@@ -233,6 +240,12 @@ pub(crate) async fn handle_worker_call(
     if let WorkerCall::WriteBatch(WriteBatch { placement, batch, .. }) = call {
         files = Box::pin(copy_batch_files(service, partition, *placement, batch)).await?;
     }
+    let _charge = match call {
+        WorkerCall::SearchRecords(SearchRecords(read, search)) => {
+            service.admit_scan(search.payer, read.ids.len()).await?
+        }
+        _ => None,
+    };
     let owned_call = call.clone();
     let job = run_holder_job(service, Some(partition), move |holder| {
         assignment.map_or(Ok(()), |placement| holder.store_placement(partition, placement))?;
@@ -298,6 +311,20 @@ fn execute_call(
                 Ok((stored.get_version()?, stored.read_records(&ids)?))
             })
             .map(WorkerReply::ReadRecords),
+        WorkerCall::SearchRecords(SearchRecords(
+            ReadRecords { partition, version, ids, .. },
+            search,
+        )) => holder
+            .read_partition(partition, version, |stored| {
+                let mut selected = Vec::new();
+                for ids in ids.chunk_by(|id, next| id.0 == next.0) {
+                    let records = ids.iter().map(|id| id.1).zip(stored.read_records(ids)?);
+                    let records = search.filter.select_records(records.collect()).into_iter();
+                    selected.extend(records.map(|(sequence, it)| ((ids[0].0, sequence), it)));
+                }
+                Ok((stored.get_version()?, selected))
+            })
+            .map(WorkerReply::SearchRecords),
         WorkerCall::FindKey(FindKey {
             partition,
             version,

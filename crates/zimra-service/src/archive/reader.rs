@@ -15,10 +15,11 @@ use zimra_social::streams::{Record, RecordId, RecordRange, StreamId, StreamKey};
 use zimra_social::{CellState, TypedRequest};
 
 use super::PartitionId;
-use super::calls::{FindKey, FindMissingRecords, IndexMatch, ReadRecords};
+use super::calls::{FindKey, FindMissingRecords, IndexMatch, ReadRecords, SearchRecords};
 use super::key_index::IndexedKey;
 use super::placement::Placement;
 use super::prefetch::wait_for_push;
+use crate::records::RecordSearch;
 use crate::{CallOptions, Service, WorkerCall, WorkerReply};
 
 /// With the longest texts, a reply is half of the largest frame.
@@ -68,12 +69,14 @@ impl ArchiveRead {
         self.partitions.is_empty()
     }
 
-    /// Returns the records, or `None` if they must be fetched again.
+    /// Returns the records, or at least those that `search` selects, or `None` if they must be fetched again.
     pub(crate) async fn fetch_records(
         mut self,
         service: &Service,
         cell: CellId,
+        search: Option<&RecordSearch>,
     ) -> Result<Option<BTreeMap<RecordId, Record>>, Error> {
+        let search = search.filter(|_| service.host.get_slots().get_release() >= 7);
         let mut calls = Vec::new();
         for (&partition, (version, ids)) in &mut self.partitions {
             let version = std::mem::replace(version, u64::MAX);
@@ -82,10 +85,12 @@ impl ArchiveRead {
             let placement = partition.get_placement(service, &state);
             for ids in ids.iter().copied().collect::<Vec<_>>().chunks(MAX_RECORDS_PER_CALL) {
                 let call = ReadRecords { partition, placement, version, ids: ids.to_vec() };
-                calls.push(read_chunk(service, call).map_ok(move |reply| (partition, reply)));
+                calls.push(
+                    read_chunk(service, call, search).map_ok(move |reply| (partition, reply)),
+                );
             }
         }
-        let mut records = Vec::new();
+        let mut records = BTreeMap::new();
         for (partition, (version, chunk)) in try_join_all(calls).await? {
             self.partitions
                 .entry(partition)
@@ -100,9 +105,8 @@ impl ArchiveRead {
         self,
         service: &Service,
         cell: CellId,
-        records: Vec<Record>,
+        mut records: BTreeMap<RecordId, Record>,
     ) -> Result<Option<BTreeMap<RecordId, Record>>, Error> {
-        let mut records = BTreeMap::from_iter(self.list_ids().zip(records));
         let Some(erasures) = service.call_cell(cell, self).await? else { return Ok(None) };
         for id in erasures {
             records.entry(id).and_modify(Record::erase_payload);
@@ -159,8 +163,9 @@ pub(crate) fn find_key<'a>(
             let read = ArchiveRead {
                 partitions: [(partition, (version, [(stream, sequence)].into()))].into(),
             };
-            if let Some(records) =
-                read.apply_erasures(service, partition.cell, vec![record]).await?
+            if let Some(records) = read
+                .apply_erasures(service, partition.cell, [((stream, sequence), record)].into())
+                .await?
             {
                 return Ok(Some((sequence, records.into_values().next())));
             }
@@ -188,15 +193,28 @@ fn locate_stream(state: &CellState, stream: StreamId) -> (PartitionId, u64) {
 }
 
 /// Returns the first usable reply or push of any holder.
-async fn read_chunk(service: &Service, call: ReadRecords) -> Result<(u64, Vec<Record>), Error> {
-    let query =
-        pin!(query_holders(service, call.partition, call.placement, call.clone(), Quorum::Nearest));
-    let replies = match select(query, pin!(wait_for_push(service, &call))).await {
-        Either::Left((replies, _)) => replies,
-        Either::Right((Some(reply), _)) => return Ok(reply),
-        Either::Right((None, query)) => query.await,
+async fn read_chunk(
+    service: &Service,
+    call: ReadRecords,
+    search: Option<&RecordSearch>,
+) -> Result<(u64, Vec<(RecordId, Record)>), Error> {
+    let ReadRecords { partition, placement, .. } = call;
+    if let Some(search) = search {
+        let call = SearchRecords(call, search.clone());
+        return Ok(query_holders(service, partition, placement, call, Quorum::Nearest)
+            .await?
+            .remove(0));
+    }
+    let query = pin!(query_holders(service, partition, placement, call.clone(), Quorum::Nearest));
+    let (version, records) = match select(query, pin!(wait_for_push(service, &call))).await {
+        Either::Left((replies, _)) => replies?.remove(0),
+        Either::Right((Some(reply), _)) => reply,
+        Either::Right((None, query)) => query.await?.remove(0),
     };
-    Ok(replies?.remove(0))
+    if records.len() != call.ids.len() {
+        return Err(Error::new(ErrorCode::Internal, "the archive omitted a record"));
+    }
+    Ok((version, call.ids.iter().copied().zip(records).collect()))
 }
 
 /// Returns the time after which the reply to a call from `caller` to the archive `holder` is late.

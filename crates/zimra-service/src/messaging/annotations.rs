@@ -1,5 +1,7 @@
 //! Editing messages and reacting to them.
 
+use std::cmp::Ordering;
+
 use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::Receipt;
@@ -8,9 +10,9 @@ use zimra_protocol::limits::EMOJI_BYTES;
 use zimra_protocol::{CellId, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::Rules;
 use zimra_social::messaging::{
-    AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RefuseMessage,
-    decode_annotation, decode_content, encode_content, find_last_edit_sequence, get_reach,
-    is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
+    AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RecordFilter,
+    RefuseMessage, decode_annotation, decode_content, encode_content, find_last_edit_sequence,
+    get_reach, is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
 };
 use zimra_social::streams::{Record, RecordId};
 
@@ -19,6 +21,7 @@ use super::messages::{AreAllBlocked, build_message, check_peer_if_needed};
 use super::record_cache::cache_record;
 use super::{Membership, ReportedView, commit_view};
 use crate::Service;
+use crate::costs::Payer;
 use crate::media::check_text_with_attachments;
 use crate::names::normalize_name;
 use crate::outbox::check_annotation_capacity;
@@ -130,7 +133,7 @@ pub(super) async fn store_annotation(
     let stream = conversation.into();
     // Each of the three may take a round trip to a distant satellite.
     let ((target, edits), is_blocked, searches) = try_join3(
-        read_message(service, conversation, target_sequence, includes_edits),
+        read_message(service, conversation, target_sequence, includes_edits, Some(sender)),
         check_blocks,
         service.search_earlier_copies(stream, &record),
     )
@@ -167,6 +170,7 @@ pub(super) async fn read_message(
     conversation: ConversationKey,
     sequence: u64,
     includes_edits: bool,
+    payer: Payer,
 ) -> Result<(Option<Record>, FoundEdits), Error> {
     let (start, last_edit_sequence) = {
         let state = service.host.read_cell(conversation.get_home_cell())?;
@@ -175,13 +179,14 @@ pub(super) async fn read_message(
     };
     let checked_sequence = start.checked_sequence;
     let last_sequence = if includes_edits { last_edit_sequence } else { sequence };
-    let mut records = match sequence <= checked_sequence {
-        true => {
-            service
-                .read_records(conversation.into(), sequence..=last_sequence.min(checked_sequence))
-                .await?
+    let mut records = match last_sequence.min(checked_sequence).cmp(&sequence) {
+        Ordering::Less => Vec::new(),
+        Ordering::Equal => service.read_records(conversation.into(), sequence..=sequence).await?,
+        Ordering::Greater => {
+            let range = sequence..=last_sequence.min(checked_sequence);
+            let filter = RecordFilter::Annotated(vec![sequence..=sequence]);
+            service.search_conversation(conversation, [range], filter, payer).await?
         }
-        false => Vec::new(),
     };
     let sequences =
         records.iter().filter(|(_, it)| is_edit_of(it, sequence)).map(|it| it.0).collect();
@@ -207,7 +212,7 @@ pub(crate) async fn erase_edited_messages(
         };
         let Some((index, conversation, sequence)) = edited else { return Ok(ids) };
         repeat_while_outdated(async || {
-            let (_, edits) = read_message(service, conversation, sequence, true).await?;
+            let (_, edits) = read_message(service, conversation, sequence, true, None).await?;
             let erase = EraseMessage { conversation, sequence, now: service.host.get_time().wall };
             service.propose_command(cell, EraseWithEdits { erase, edits }).await
         })

@@ -87,7 +87,7 @@ pub(super) async fn erase_message(
     let query = id.to_query(service);
     let search = service.complete_query(query.clone().filter(|_| is_archived));
     let (message, completed_query) =
-        join(read_message(service, conversation, sequence, true), search).await;
+        join(read_message(service, conversation, sequence, true, Some(caller)), search).await;
     let (record, edits) = message?;
     let record = record.ok_or(ErrorCode::NotFound)?;
     // The sender and kind of a record never change.

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_ANNOTATION_DISTANCE;
 use zimra_protocol::{AccountKey, ConversationKey, Error};
-use zimra_social::messaging::{Content, View, decode_annotation, is_erasable};
+use zimra_social::messaging::{Content, RecordFilter, View, decode_annotation, is_erasable};
 use zimra_social::streams::Record;
 
 use crate::Service;
@@ -29,9 +29,10 @@ pub(super) async fn list_erasures(
     ranges: Vec<RangeInclusive<u64>>,
 ) -> Result<Vec<Erasure>, Error> {
     let read_own_records = async |ranges: Vec<RangeInclusive<u64>>| {
-        let ranges = Vec::from_iter(ranges.into_iter().map(|range| (conversation.into(), range)));
-        let records = service.read_ranges(conversation.get_home_cell(), &ranges).await?;
-        let records = records.into_iter().flatten();
+        let filter = RecordFilter::Sender(sender);
+        let records =
+            service.search_conversation(conversation, ranges, filter, Some(sender)).await?;
+        let records = records.into_iter();
         Ok::<_, Error>(Vec::from_iter(
             records.filter(|it| it.1.sender == sender && is_erasable(&it.1)),
         ))

@@ -24,6 +24,7 @@ use super::lists::encrypt_cursor;
 use super::stream_credit::StreamCredit;
 use super::stream_position::{MAX_DISTANCE, StreamPosition};
 use super::stream_progress::{StreamProgress, record_poll};
+use super::waiters::WaiterKind;
 use crate::accounts::decrypt_session;
 use crate::validation::decrypt_cursor;
 use crate::{CallOptions, ReplyWindow, Service};
@@ -311,7 +312,10 @@ async fn read_polled_batch(service: &Service, poll: &PollEvents) -> Result<Event
     };
     record_poll(service, &poll.subscription, &batch, poll.is_first && !poll.is_resumed);
     if poll.is_first && !poll.is_resumed {
-        service.messaging.waiters.check_capacity(poll.subscription.session.account)?;
+        Box::pin(
+            service.messaging.waiters.admit_stream(service, poll.subscription.session.account),
+        )
+        .await?;
     }
     Ok(batch)
 }
@@ -338,7 +342,11 @@ async fn wait_for_batch(service: &Service, poll: &PollEvents) -> Result<EventBat
         if batch.has_deferred_events {
             return Box::pin(answer_poll(service, poll)).await;
         }
-        service.messaging.waiters.wait_for_change(poll.subscription.session.account).await?;
+        service
+            .messaging
+            .waiters
+            .wait_for_change(poll.subscription.session.account, WaiterKind::Stream)
+            .await?;
     }
 }
 
@@ -352,7 +360,12 @@ pub(super) async fn answer_poll(service: &Service, poll: &PollEvents) -> Result<
             ..batch
         });
     }
-    let change = pin!(service.messaging.waiters.wait_for_change(poll.subscription.session.account));
+    let change = pin!(
+        service
+            .messaging
+            .waiters
+            .wait_for_change(poll.subscription.session.account, WaiterKind::Poll)
+    );
     match select(change, service.sleep_for(poll.duration.min(MAX_POLL_DURATION))).await {
         Either::Left((result, _)) => result?,
         Either::Right(_) => return Ok(batch),

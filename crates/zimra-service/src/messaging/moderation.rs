@@ -23,7 +23,7 @@ pub(crate) async fn take_down_message(
 ) -> Result<(), Error> {
     let deletion = RecordDeletion { service, stream: conversation.into(), sequence, caller: None };
     repeat_while_outdated(async || {
-        let (record, edits) = read_message(service, conversation, sequence, true).await?;
+        let (record, edits) = read_message(service, conversation, sequence, true, None).await?;
         let record =
             record.ok_or_else(|| Error::new(ErrorCode::NotFound, "the message does not exist"))?;
         if record.get_payload().is_none() {

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_ANNOTATION_DISTANCE;
-use zimra_protocol::{ConversationKey, Error};
+use zimra_protocol::{AccountKey, ConversationKey, Error};
 use zimra_social::messaging::{
-    Content, ShownRecords, View, decode_annotation, get_reach, is_edit_of,
+    Content, RecordFilter, ShownRecords, View, decode_annotation, get_reach, is_edit_of,
 };
 use zimra_social::streams::Record;
 use zimra_social::{CellState, Rules};
@@ -90,15 +90,16 @@ pub(super) fn select_annotations(context: &mut Vec<(u64, Record)>, records: &[(u
 /// Returns what a list shows of a `view` that ends with the annotation `last_sequence`.
 pub(super) async fn read_shown_records(
     service: &Service,
-    conversation: ConversationKey,
+    (conversation, reader): (ConversationKey, AccountKey),
     view: &View,
     last_sequence: u64,
 ) -> Result<ShownRecords, Error> {
     // The target of the annotation ends the search at the latest.
     for length in [FIRST_SEARCH_LENGTH, MAX_ANNOTATION_DISTANCE + 1] {
         let (ranges, _) = view.select_page(MessageRange::Before(last_sequence + 1), length);
-        let ranges = Vec::from_iter(ranges.into_iter().map(|it| (conversation.into(), it)));
-        let records = service.read_ranges(conversation.get_home_cell(), &ranges).await?.concat();
+        let filter = RecordFilter::LastShown(ranges.clone());
+        let records =
+            service.search_conversation(conversation, ranges, filter, Some(reader)).await?;
         if let Some(shown) = records.iter().rfind(|(_, record)| !record.is_auxiliary()) {
             let edit = records.iter().rfind(|(_, record)| is_edit_of(record, shown.0));
             return Ok([shown].into_iter().chain(edit).cloned().collect());

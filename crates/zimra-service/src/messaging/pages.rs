@@ -10,7 +10,7 @@ use zimra_protocol::api::{AccountSummary, MessageRange, Role};
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_TEXT_BYTES};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{
-    Progress, SetPreview, Summary, View, create_not_found_error, is_live_message,
+    Progress, RecordFilter, SetPreview, Summary, View, create_not_found_error, is_live_message,
 };
 use zimra_social::streams::{Record, StreamKey};
 
@@ -20,6 +20,7 @@ use super::page_context::{
 use super::views::get_listed_sequence;
 use super::{Membership, ReportedView, commit_view};
 use crate::account_versions::AccountVersion;
+use crate::records::RecordSearch;
 use crate::{Service, archive};
 
 /// The records that a page with a small `max_bytes` reads before it knows their size.
@@ -269,8 +270,12 @@ pub(super) async fn read_local_pages(
         // One read sees a deleted message and its edits alike.
         let (context_indexes, context_ranges): (Vec<_>, Vec<_>) =
             annotation_ranges.drain(..).unzip();
+        let search = (call.queries.len() == 1 && !context_ranges.is_empty()).then(|| {
+            let filter = RecordFilter::Annotated(ranges.iter().map(|it| it.1.clone()).collect());
+            RecordSearch { filter, payer: Some(call.reader) }
+        });
         ranges.extend(context_ranges);
-        let mut results = service.read_ranges(cell, &ranges).await?.into_iter();
+        let mut results = service.search_ranges(cell, &ranges, search.as_ref()).await?.into_iter();
         for (page_index, records) in page_indexes.into_iter().zip(&mut results) {
             if let Some(page) = &mut pages[page_index] {
                 page.records.extend(records);
@@ -288,10 +293,9 @@ pub(super) async fn read_local_pages(
             page.is_truncated |= !unread.is_empty();
         }
     }
-    let completions = pages
-        .iter_mut()
-        .zip(&call.queries)
-        .filter_map(|(page, query)| Some(complete_context(service, page.as_mut()?, query)));
+    let completions = pages.iter_mut().zip(&call.queries).filter_map(|(page, query)| {
+        Some(complete_context(service, call.reader, page.as_mut()?, query))
+    });
     // A tombstone may stem from a deletion that was committed during an archive read.
     if try_join_all(completions).await?.contains(&true) {
         let queries = call.queries.iter().map(|it| PageQuery::new(it.conversation, it.range, 0));
@@ -308,14 +312,19 @@ pub(super) async fn read_local_pages(
 /// Gives `page` the context that `query` asks for. Returns whether any record that was read is a tombstone.
 async fn complete_context(
     service: &Service,
+    reader: AccountKey,
     page: &mut Page,
     query: &PageQuery,
 ) -> Result<bool, Error> {
     let Some((last, record)) = page.records.last() else { return Ok(false) };
     if query.context == Context::ShownRecords && record.is_auxiliary() {
-        page.context =
-            Box::pin(read_shown_records(service, query.conversation, &page.report.view, *last))
-                .await?;
+        page.context = Box::pin(read_shown_records(
+            service,
+            (query.conversation, reader),
+            &page.report.view,
+            *last,
+        ))
+        .await?;
     }
     let has_tombstone =
         page.records.iter().chain(&page.context).any(|(_, it)| it.get_payload().is_none());

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
 use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, MonotonicTime};
-use zimra_social::messaging::{Recount, get_view, is_live_message};
+use zimra_social::messaging::{RecordFilter, Recount, get_view, is_live_message};
 
 use crate::Service;
 
@@ -101,9 +101,12 @@ pub(super) async fn read_live_messages(
         let after = MessageRange::After(start.saturating_sub(1));
         let (page, has_more) = view.select_page(after, MAX_PAGE_ITEMS.into());
         end = page.last().filter(|_| has_more).map_or(end, |last| last.end() + 1);
-        ranges.extend(page.into_iter().map(|range| (conversation.into(), range)));
+        ranges = page;
     }
-    let records = service.read_ranges(cell, &ranges).await?.into_iter().flatten();
-    let messages = records.filter(|(_, record)| record.sender != reader && is_live_message(record));
+    let filter = RecordFilter::LiveHeaders;
+    let records = service.search_conversation(conversation, ranges, filter, Some(reader)).await?;
+    let messages = records
+        .into_iter()
+        .filter(|(_, record)| record.sender != reader && is_live_message(record));
     Ok((messages.map(|(sequence, record)| (sequence, record.sender)).collect(), end))
 }

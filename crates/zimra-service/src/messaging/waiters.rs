@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use zimra_protocol::limits::check_stream_count;
-use zimra_protocol::{AccountKey, CellId, Error};
+use zimra_protocol::{AccountKey, CellId, Error, MonotonicTime};
 
 use crate::Service;
 use crate::steps::{Pacer, STEP_ITEM_COUNT};
@@ -16,37 +16,98 @@ use crate::steps::{Pacer, STEP_ITEM_COUNT};
 /// The last polls of a stream that has moved stay registered until they expire. So the limit on
 /// streams refuses only new ones, and this factor bounds the waiters.
 const MAX_WAITERS_PER_STREAM: usize = 4;
+/// The time in which a stream on any satellite follows the answer to its poll with the next.
+const REPOLL_DURATION: Duration = Duration::from_millis(600);
+
+/// What waits for a change.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum WaiterKind {
+    /// A stream of this worker.
+    Stream,
+    /// A call, whose stream may have ended.
+    Poll,
+}
 
 /// By account index. Dropping a sender wakes its stream.
-type CellWaiters = FxHashMap<u32, SmallVec<[oneshot::Sender<()>; 2]>>;
+type CellWaiters = FxHashMap<u32, SmallVec<[(WaiterKind, oneshot::Sender<()>); 1]>>;
 
 #[derive(Default)]
 pub(super) struct Waiters {
     cells: RefCell<FxHashMap<CellId, CellWaiters>>,
+    /// For each account whose polls were ended to count its streams, the time at which those have polled again.
+    recount_times: RefCell<FxHashMap<AccountKey, MonotonicTime>>,
 }
 
 impl Waiters {
     /// Waits until the inbox or the sessions of `account` change, or the lease of its cell ends.
     /// The caller has just read the cell, with no await since.
-    pub(super) async fn wait_for_change(&self, account: AccountKey) -> Result<(), Error> {
-        let mut registration = self.register_waiter(account)?;
+    pub(super) async fn wait_for_change(
+        &self,
+        account: AccountKey,
+        kind: WaiterKind,
+    ) -> Result<(), Error> {
+        let mut registration = self.register_waiter(account, kind)?;
         let _ = (&mut registration.receiver).await;
         Ok(())
     }
 
-    /// Fails if `account` has as many waiting streams as it may have.
-    pub(super) fn check_capacity(&self, account: AccountKey) -> Result<(), Error> {
-        let cells = self.cells.borrow();
-        let senders = cells.get(&account.cell).and_then(|waiters| waiters.get(&account.index));
-        check_stream_count(senders.map_or(0, SmallVec::len))
+    /// Fails if `account` has as many waiting streams as it may have. Before that, it answers the polls
+    /// of `account`, and counts only those that return.
+    pub(super) async fn admit_stream(
+        &self,
+        service: &Service,
+        account: AccountKey,
+    ) -> Result<(), Error> {
+        check_stream_count(self.count_waiters(account, |kind| kind == WaiterKind::Stream))?;
+        let now = service.host.get_time().monotonic;
+        let recount_time = {
+            let mut times = self.recount_times.borrow_mut();
+            times.retain(|_, time| now < *time);
+            if !times.contains_key(&account)
+                && self.check_capacity(account).is_err()
+                && self.wake_polls(account)
+            {
+                times.insert(account, now + REPOLL_DURATION);
+            }
+            times.get(&account).copied()
+        };
+        if let Some(time) = recount_time {
+            service.host.sleep_until(time).await;
+        }
+        self.check_capacity(account)
     }
 
-    fn register_waiter(&self, account: AccountKey) -> Result<Registration<'_>, Error> {
+    /// Returns whether `account` has had a waiting poll.
+    fn wake_polls(&self, account: AccountKey) -> bool {
+        let mut cells = self.cells.borrow_mut();
+        let senders = cells.get_mut(&account.cell).and_then(|it| it.get_mut(&account.index));
+        senders.is_some_and(|senders| {
+            let previous_count = senders.len();
+            senders.retain(|(kind, _)| *kind == WaiterKind::Stream);
+            senders.len() < previous_count
+        })
+    }
+
+    fn check_capacity(&self, account: AccountKey) -> Result<(), Error> {
+        check_stream_count(self.count_waiters(account, |_| true))
+    }
+
+    fn count_waiters(&self, account: AccountKey, is_counted: fn(WaiterKind) -> bool) -> usize {
+        let cells = self.cells.borrow();
+        let senders = cells.get(&account.cell).and_then(|waiters| waiters.get(&account.index));
+        senders.into_iter().flatten().filter(|(kind, _)| is_counted(*kind)).count()
+    }
+
+    fn register_waiter(
+        &self,
+        account: AccountKey,
+        kind: WaiterKind,
+    ) -> Result<Registration<'_>, Error> {
         let mut cells = self.cells.borrow_mut();
         let senders = cells.entry(account.cell).or_default().entry(account.index).or_default();
         check_stream_count(senders.len() / MAX_WAITERS_PER_STREAM)?;
         let (sender, receiver) = oneshot::channel();
-        senders.push(sender);
+        senders.push((kind, sender));
         Ok(Registration { waiters: self, account, receiver })
     }
 
@@ -77,7 +138,7 @@ impl Drop for Registration<'_> {
         if let Some(cell_waiters) = self.waiters.cells.borrow_mut().get_mut(&self.account.cell)
             && let Entry::Occupied(mut entry) = cell_waiters.entry(self.account.index)
         {
-            entry.get_mut().retain(|sender| !sender.is_connected_to(&self.receiver));
+            entry.get_mut().retain(|(_, sender)| !sender.is_connected_to(&self.receiver));
             if entry.get().is_empty() {
                 entry.remove();
             }

@@ -3,6 +3,8 @@
 //! An order by cell would reveal which accounts share a home. So the follower cells are divided into
 //! groups of about `GROUP_CELL_COUNT`, and each group's followers are merged in the order of a keyed hash.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +18,8 @@ use crate::accounts::{list_visible_accounts, take_search_token};
 use crate::validation::{check_limit, decrypt_cursor};
 
 const GROUP_CELL_COUNT: usize = 32;
+/// For each account of a cell, all of which may be followers.
+const RANK_TIME: Duration = Duration::from_nanos(10);
 /// A position is the number of groups, then a group's index, then a follower's rank.
 const RANK_BITS: u32 = 42;
 const GROUP_BITS: u32 = 11;
@@ -58,12 +62,14 @@ impl Hasher {
     }
 }
 
-pub(super) fn list_cell_followers(
+pub(super) async fn list_cell_followers(
     service: &Service,
     cell: CellId,
     &ListCellFollowers { author, first_rank, limit }: &ListCellFollowers,
     rules: Rules,
 ) -> Result<Vec<(u64, AccountKey)>, Error> {
+    let account_count = service.host.read_cell(cell)?.get_account_count();
+    service.admit_computation(Some(author), RANK_TIME * account_count).await?;
     let (state, hasher) = (service.host.read_cell(cell)?, Hasher::new(service, author));
     let followers = state.publishing.feeds.list_exact_followers(author);
     let followers = followers.map(|it| AccountKey { cell, index: it.index });

@@ -46,7 +46,7 @@ use zimra_config::ClusterConfig;
 use zimra_protocol::api::{PostCounts, PostRequest, Request, Response};
 use zimra_protocol::{AccountKey, CellId, Error};
 use zimra_social::define_requests;
-use zimra_social::engagement::ShowCounts;
+use zimra_social::engagement::{ShowCounts, ShowLowerBounds};
 use zimra_social::publishing::{AuthorHead, Effect, PostVersion};
 
 use cache::PostCache;
@@ -216,7 +216,7 @@ define_cell_calls! {
     Publishing(service, cell, call) {
         FetchPosts -> Vec<FetchedPost> = fetch::read_local_posts(service, cell, &call.0).await,
         ListCellFollowers -> Vec<(u64, AccountKey)> =
-            followers::list_cell_followers(service, cell, call, zimra_social::Rules::V0_6),
+            followers::list_cell_followers(service, cell, call, zimra_social::Rules::V0_6).await,
         ReadHead -> AuthorHead = lists::read_head(service, call.0),
         ReadPostPage -> PostPage = lists::read_post_page(service, call).await,
         ReadReplyLinks -> ReplyLinks = replies::read_reply_links(service, call).await.map(|it| it.0),
@@ -229,8 +229,9 @@ define_cell_calls! {
             reply_removal::read_post_time(service, call).await,
         ShowCounts -> Vec<PostCounts> = shown_counts::show_counts(service, cell, call).await,
         ListRankedFollowers -> Vec<(u64, AccountKey)> =
-            followers::list_cell_followers(service, cell, &call.0, zimra_social::Rules::V0_7),
+            followers::list_cell_followers(service, cell, &call.0, zimra_social::Rules::V0_7).await,
         ReadAllReplyLinks -> (ReplyLinks, RemovedLinks) = replies::read_reply_links(service, &call.0).await,
+        ShowLowerBounds -> Vec<PostCounts> = service.propose_command(cell, call.clone()).await,
     }
 }
 

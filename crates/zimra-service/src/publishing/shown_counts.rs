@@ -5,7 +5,10 @@
 use zimra_protocol::api::{Post, PostCounts};
 use zimra_protocol::codec::Encoded;
 use zimra_protocol::{AccountKey, CellId, Error, ErrorCode, PostKey};
-use zimra_social::engagement::{CountsUpdate, DatedCounts, ShowCounts, ShownCounts, is_update_new};
+use zimra_social::Rules;
+use zimra_social::engagement::{
+    CountsUpdate, DatedCounts, ShowCounts, ShowLowerBounds, ShownCounts, is_update_new,
+};
 use zimra_social::publishing::Notice;
 
 use super::fetch::fetch_posts;
@@ -67,7 +70,16 @@ impl CountsRead {
             shown.find_counts(post, || created_at_s).ok_or_else(create_incomplete_error)?;
         }
         let call = ShowCounts { eviction_count: self.eviction_count, posts };
-        for (body, counts) in bodies.into_iter().zip(service.call_cell(self.cell, call).await?) {
+        let results = match service.call_cell(self.cell, call.clone()).await {
+            Err(error)
+                if ShowCounts::is_eviction_error(&error)
+                    && service.has_rules(self.cell, Rules::V0_7) =>
+            {
+                Box::pin(commit_lower_bounds(service, self.cell, call.posts)).await?
+            }
+            result => result?,
+        };
+        for (body, counts) in bodies.into_iter().zip(results) {
             let own_counts = PostCounts::from_body(body.as_bytes()).map(|(_, it)| it);
             if own_counts != (counts.version > 0).then_some(counts) {
                 *body = counts.replace_in_body(body.as_bytes()).ok_or(ErrorCode::Internal)?;
@@ -75,6 +87,41 @@ impl CountsRead {
         }
         Ok(())
     }
+}
+
+/// Commits the counts of `posts` after an eviction during their read. Each is first raised to its entry
+/// in `cell`, or else to the result of a fetch that no other read shares.
+async fn commit_lower_bounds(
+    service: &Service,
+    cell: CellId,
+    mut posts: Vec<(PostKey, DatedCounts)>,
+) -> Result<Vec<PostCounts>, Error> {
+    let raise_counts = |read: &mut DatedCounts, counts| {
+        read.counts = std::cmp::max_by_key(read.counts, counts, |it| it.version);
+    };
+    let mut evicted = Vec::new();
+    {
+        let shown = &service.host.read_cell(cell)?.shown_counts;
+        for (post, read) in &mut posts {
+            match shown.find_counts(*post, || read.created_at_s) {
+                Some(counts) => raise_counts(read, counts),
+                None => evicted.push((*post, read)),
+            }
+        }
+    }
+    let fetched = fetch_posts(service, Vec::from_iter(evicted.iter().map(|it| it.0))).await?;
+    for ((_, read), post) in evicted.into_iter().zip(fetched) {
+        if post.is_incomplete {
+            return Err(create_incomplete_error());
+        }
+        let detail = "a post was deleted during the read";
+        let body = post.body.ok_or_else(|| Error::new(ErrorCode::Unavailable, detail))?;
+        raise_counts(
+            read,
+            PostCounts::from_body(body.as_bytes()).map(|it| it.1).unwrap_or_default(),
+        );
+    }
+    service.call_cell(cell, ShowLowerBounds(posts)).await
 }
 
 fn create_incomplete_error() -> Error {
@@ -93,6 +140,7 @@ pub(super) async fn show_counts(
 ) -> Result<Vec<PostCounts>, Error> {
     let committed: Option<_> = {
         let shown = &service.host.read_cell(cell)?.shown_counts;
+        command.check_evictions(shown)?;
         let find_committed = |&(post, DatedCounts { counts, created_at_s }): &_| {
             shown.find_counts(post, || created_at_s).filter(|it| it.version >= counts.version)
         };

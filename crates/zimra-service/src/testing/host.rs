@@ -195,6 +195,10 @@ impl Host for TestHost {
         ready(Ok(Permit::default())).boxed_local()
     }
 
+    fn release_permit(&self) {
+        self.world.released_permit_count.update(|count| count + 1);
+    }
+
     fn create_cell(&self, cell: CellId) -> Pending<()> {
         let world = self.world.clone();
         self.world

@@ -297,6 +297,11 @@ impl TestCluster {
         self.world.proposal_counts.borrow().get(&cell).copied().unwrap_or(0)
     }
 
+    /// Returns the number of requests so far that have stopped counting toward their class.
+    pub(crate) fn count_released_permits(&self) -> usize {
+        self.world.released_permit_count.get()
+    }
+
     pub(crate) fn set_seed(&self, seed: u64) {
         self.world.set_seed(seed);
     }

@@ -90,6 +90,7 @@ pub(super) struct World {
     pub(super) background_delay: Cell<Duration>,
     pub(super) extra_commit_delay: Cell<Duration>,
     pub(super) proposed_bytes: Cell<usize>,
+    pub(super) released_permit_count: Cell<usize>,
     pub(super) proposal_counts: RefCell<BTreeMap<CellId, usize>>,
     pub(super) is_hedge_budget_empty: Cell<bool>,
     /// Whether each cell keeps the rules of version 0.4.0.
@@ -133,6 +134,7 @@ impl World {
             slow_cells: RefCell::default(),
             background_delay: Cell::default(),
             extra_commit_delay: Cell::default(),
+            released_permit_count: Cell::default(),
             proposed_bytes: Cell::default(),
             proposal_counts: RefCell::default(),
             is_hedge_budget_empty: Cell::new(false),

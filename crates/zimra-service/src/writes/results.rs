@@ -1,6 +1,6 @@
 //! Proposing writes whose results the cell stores, so that no copy of one has another result.
 
-use futures::future::try_join_all;
+use futures::future::{Either, try_join_all};
 use zimra_protocol::api::Receipt;
 use zimra_protocol::{CellId, Error, Priority};
 use zimra_social::streams::{ResultKind, ResultQuery, WriteResult};
@@ -8,6 +8,7 @@ use zimra_social::{Command, ConflictSource, ExclusiveWrite, Outcome, RecordedWri
 
 use super::WriteId;
 use crate::Service;
+use crate::costs::Payer;
 
 impl Service {
     /// Proposes `command` to the target of `id`, which stores what the [`ResultKind`] of `id` requires.
@@ -17,8 +18,9 @@ impl Service {
         command: impl Into<Command>,
     ) -> Result<Outcome, Error> {
         self.check_target_capacity(id)?;
+        let (cell, query) = (id.get_owner().cell, id.to_query(self));
         let outcome =
-            self.propose_with_query(id.get_owner().cell, id.to_query(self), command).await?;
+            self.propose_until_checked(cell, Some(id.sender), query, command.into()).await?;
         debug_assert!(
             matches!(outcome, Outcome::Repeated) || !id.lacks_account_fingerprint(self),
             "a command in `KeyScope::Account` must pass its fingerprint to `record_write`"
@@ -48,9 +50,20 @@ impl Service {
         query: Option<ResultQuery>,
         command: impl Into<Command>,
     ) -> Result<Outcome, Error> {
-        let (mut query, command) = (query.map(Box::new), command.into());
+        let payer = query.as_ref().map(ResultQuery::get_sender);
+        self.propose_until_checked(cell, payer, query, command.into()).await
+    }
+
+    async fn propose_until_checked(
+        &self,
+        cell: CellId,
+        payer: Payer,
+        query: Option<ResultQuery>,
+        command: Command,
+    ) -> Result<Outcome, Error> {
+        let mut query = query.map(Box::new);
         loop {
-            match self.propose_once(cell, query.as_deref(), || command.clone()).await?.0 {
+            match self.propose_once(cell, payer, query.as_deref(), || command.clone()).await?.0 {
                 Outcome::NeedsArchiveCheck(needed_query) => {
                     Box::pin(self.search_result(query.insert(needed_query))).await?
                 }
@@ -79,7 +92,7 @@ impl Service {
                     (RecordedWrite::new(query.clone(), &command), conflict_query.clone());
                 Command::Exclusive(ExclusiveWrite { write, conflict_query, source })
             };
-            match self.propose_once(cell, None, build_command).await?.0 {
+            match self.propose_once(cell, Some(query.get_sender()), None, build_command).await?.0 {
                 Outcome::NeedsArchiveCheck(_) => {
                     let searches =
                         [&mut query, &mut conflict_query].map(|it| self.search_result(it));
@@ -91,18 +104,30 @@ impl Service {
     }
 
     /// Proposes a command with the last search for its earlier result. The outcome can ask for another.
+    /// A costly command first waits for a turn of `payer`, and is then built again.
     pub(crate) async fn propose_once(
         &self,
         cell: CellId,
+        payer: Payer,
         query: Option<&ResultQuery>,
-        build_command: impl FnOnce() -> Command,
+        build_command: impl Fn() -> Command,
     ) -> Result<(Outcome, Receipt), Error> {
-        let proposal = {
+        let propose = move |command: Command| {
             let command = match query {
-                Some(query) => RecordedWrite::new(query.clone(), &build_command()).into(),
-                None => build_command(),
+                Some(query) => RecordedWrite::new(query.clone(), &command).into(),
+                None => command,
             };
             self.host.propose(cell, &command, Priority::Interactive)
+        };
+        let proposal = {
+            let command = build_command();
+            match self.estimate_command_cost(cell, &command) {
+                None => Either::Left(propose(command)),
+                Some(cost) => Either::Right(Box::pin(async move {
+                    let _charge = self.admit_command(cell, payer, cost).await?;
+                    propose(build_command()).await
+                })),
+            }
         };
         match proposal.await? {
             (Outcome::Refused(error), _) => Err(error),

@@ -86,12 +86,14 @@ fn count_successes(has_random_keys: bool) -> [usize; 2] {
     counts
 }
 
-/// A known issue.
+/// A known issue for the account with those keys, whose searches take CPU time.
 #[test]
 #[should_panic(expected = "random keys lower the goodput")]
 fn large_sends_with_random_keys_keep_the_goodput_of_their_cell() {
     let [expected, actual] = [false, true].map(count_successes);
     assert!(expected[0] > 10_000, "the cell is overloaded with UUIDv7 keys too: {expected:?}");
+    assert!(actual[1] >= STEP_COUNT * 19 / 20, "the other account's sends have failed: {actual:?}");
+    assert!(2 * actual[0] > expected[0], "the large sends have collapsed: {actual:?}");
     let is_kept = (0..2).all(|index| 5 * actual[index] >= 4 * expected[index]);
     assert!(is_kept, "random keys lower the goodput from {expected:?} to {actual:?}");
 }

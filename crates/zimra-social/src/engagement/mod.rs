@@ -38,7 +38,8 @@ pub(crate) use omissions::record_omissions;
 pub use omissions::{Omission, RecordOmissions};
 pub(crate) use shown_counts::apply_updates;
 pub use shown_counts::{
-    CountsUpdate, DatedCounts, ShowCounts, ShownCounts, UncachedCounts, is_update_new,
+    CountsUpdate, DatedCounts, ShowCounts, ShowLowerBounds, ShownCounts, UncachedCounts,
+    is_update_new,
 };
 
 use crate::checkpoint::checkpoint_fields;
@@ -110,6 +111,7 @@ define_requests! {
         ResolveMentions -> (),
         ShowCounts -> Vec<PostCounts>,
         RecordOmissions -> (),
+        ShowLowerBounds -> Vec<PostCounts>,
     }
 }
 
@@ -124,6 +126,9 @@ pub(crate) fn apply_command(
             Outcome::MarkNotificationsRead(notifications::mark_read(state, it, effects)?)
         }
         Command::ShowCounts(it) => Outcome::ShowCounts(shown_counts::show_counts(state, it)?),
+        Command::ShowLowerBounds(it) => {
+            Outcome::ShowLowerBounds(shown_counts::raise_all_counts(state, it.0, false))
+        }
         Command::RetractContributions(it) => {
             contributions::retract_contributions(state, it, effects);
             Outcome::RetractContributions(())

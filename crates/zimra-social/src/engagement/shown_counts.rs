@@ -4,6 +4,9 @@
 //! without an entry has been shown without counts, unless it is as old as an evicted one. Such a post gets
 //! an entry only from a read of its author's cell that began after the last eviction, whose counts are at
 //! least the evicted ones. Creation times only order the posts, so a wrong clock costs fetches at worst.
+//!
+//! A read that spans an eviction cannot create such an entry, and any account can cause evictions. So it reads
+//! those posts again, and records their counts only as *lower bounds* of later entries.
 
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::PostCounts;
@@ -18,6 +21,9 @@ const MAX_ENTRIES_PER_ACCOUNT: usize = 8;
 const MIN_ACCOUNT_COUNT: u32 = 128;
 /// An eviction removes this fraction of the entries, so that few reads span one.
 const EVICTION_DIVISOR: usize = 8;
+/// Lower bounds beyond this fraction of the capacity are evicted together.
+const LOWER_BOUND_DIVISOR: usize = 2;
+const EVICTION_DETAIL: &str = "counts were evicted during the read";
 const MAX_UNCACHED_PER_ACCOUNT: u32 = 2;
 /// A new holder looks each of both generations up in its cache, in one turn.
 const MAX_UNCACHED_COUNT: u32 = 8192;
@@ -40,6 +46,11 @@ pub struct ShowCounts {
     pub posts: Vec<(PostKey, DatedCounts)>,
 }
 
+/// Like [`ShowCounts`], for counts that are at least those of any read that had ended before theirs began.
+/// No eviction refuses it. It needs [`crate::Rules::V0_7`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowLowerBounds(pub Vec<(PostKey, DatedCounts)>);
+
 /// The changed counts of one post, in a notice from its author's cell.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CountsUpdate {
@@ -54,12 +65,12 @@ pub struct CountsUpdate {
 /// The counts that one cell has committed for its readers.
 #[derive(Default)]
 pub struct ShownCounts {
-    entries: Table<PostKey, DatedCounts>,
+    pub(crate) entries: Table<PostKey, DatedCounts>,
     /// The number of evictions, and the highest `created_at_s` that any has removed.
-    evictions: Option<(u32, u32)>,
+    pub(crate) evictions: Option<(u32, u32)>,
+    /// Counts that were shown since the last eviction, of posts that it may have removed.
+    pub(crate) lower_bounds: Table<PostKey, PostCounts>,
 }
-
-checkpoint_fields!(ShownCounts { entries, evictions });
 
 /// The latest counts of posts that the holder had not cached, in two generations. No reader has seen
 /// them, but a later holder may have an earlier copy of such a post, which no further notice would update.
@@ -136,6 +147,9 @@ impl ShownCounts {
     fn limit_entries(&mut self, account_count: u32) {
         let capacity = account_count.max(MIN_ACCOUNT_COUNT) as usize * MAX_ENTRIES_PER_ACCOUNT;
         if self.entries.len() <= capacity {
+            if self.lower_bounds.len() > capacity / LOWER_BOUND_DIVISOR {
+                self.record_eviction(0);
+            }
             return;
         }
         let mut posts =
@@ -143,32 +157,74 @@ impl ShownCounts {
         let last_index = posts.len() - capacity + capacity / EVICTION_DIVISOR;
         let (_, &mut (time_s, _), _) = posts.select_nth_unstable(last_index);
         posts[..=last_index].iter().for_each(|(_, post)| _ = self.entries.remove(post));
+        self.record_eviction(time_s);
+    }
+
+    fn record_eviction(&mut self, time_s: u32) {
         let (eviction_count, previous_time_s) = self.evictions.unwrap_or_default();
         self.evictions = Some((eviction_count + 1, previous_time_s.max(time_s)));
+        self.lower_bounds = Table::default();
+    }
+
+    /// Raises what is stored for `post` to `read`, and returns the greater counts. A post that may have
+    /// been evicted gets an entry only if `is_after_eviction`.
+    fn raise_counts(
+        &mut self,
+        post: PostKey,
+        read: DatedCounts,
+        is_after_eviction: bool,
+    ) -> PostCounts {
+        let known = self.find_counts(post, || read.created_at_s);
+        let previous = known.or_else(|| self.lower_bounds.get(&post).copied());
+        let counts = previous.filter(|it| it.version >= read.counts.version).unwrap_or(read.counts);
+        if known.is_none() && !is_after_eviction {
+            if counts.version > 0 {
+                self.lower_bounds.insert(post, counts);
+            }
+        } else if known != Some(counts) {
+            self.lower_bounds.remove(&post);
+            self.entries.insert(post, DatedCounts { counts, ..read });
+        }
+        counts
+    }
+}
+
+impl ShowCounts {
+    /// Refuses a read that began before the last eviction, if that may have removed one of its posts.
+    pub fn check_evictions(&self, shown: &ShownCounts) -> Result<(), Error> {
+        let is_evicted = |(post, it): &(PostKey, DatedCounts)| {
+            shown.find_counts(*post, || it.created_at_s).is_none()
+        };
+        if self.eviction_count != shown.get_eviction_count() && self.posts.iter().any(is_evicted) {
+            return Err(Error::new(ErrorCode::Unavailable, EVICTION_DETAIL));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `error` is from [`Self::check_evictions`].
+    pub fn is_eviction_error(error: &Error) -> bool {
+        error.detail == EVICTION_DETAIL
     }
 }
 
 pub(super) fn show_counts(
     state: &mut CellState,
-    ShowCounts { eviction_count, posts }: ShowCounts,
+    command: ShowCounts,
 ) -> Result<Vec<PostCounts>, Error> {
+    command.check_evictions(&state.shown_counts)?;
+    Ok(raise_all_counts(state, command.posts, true))
+}
+
+pub(super) fn raise_all_counts(
+    state: &mut CellState,
+    posts: Vec<(PostKey, DatedCounts)>,
+    is_after_eviction: bool,
+) -> Vec<PostCounts> {
     let (account_count, shown) = (state.get_account_count(), &mut state.shown_counts);
-    let mut results = Vec::with_capacity(posts.len());
-    let is_evicted = |(post, it): &(PostKey, DatedCounts)| {
-        shown.find_counts(*post, || it.created_at_s).is_none()
-    };
-    if eviction_count != shown.get_eviction_count() && posts.iter().any(is_evicted) {
-        return Err(Error::new(ErrorCode::Unavailable, "counts were evicted during the read"));
-    }
-    for (post, entry) in posts {
-        let counts = shown.find_counts(post, || entry.created_at_s);
-        results.push(counts.filter(|it| it.version >= entry.counts.version).unwrap_or_else(|| {
-            shown.entries.insert(post, entry);
-            entry.counts
-        }));
-    }
+    let results = posts.into_iter().map(|it| shown.raise_counts(it.0, it.1, is_after_eviction));
+    let results = results.collect();
     shown.limit_entries(account_count);
-    Ok(results)
+    results
 }
 
 /// Returns whether a notice of `author` with `update` changes `state`.
@@ -201,4 +257,26 @@ pub(crate) fn apply_updates(state: &mut CellState, author: AccountKey, updates: 
         }
     }
     state.shown_counts.limit_entries(account_count);
+}
+
+#[cfg(test)]
+mod tests {
+    use zimra_protocol::CellId;
+
+    use super::*;
+
+    #[test]
+    fn lower_bound_is_no_entry_but_raises_the_next() {
+        let post = PostKey { author: AccountKey { cell: CellId(1), index: 0 }, sequence: 1 };
+        let read = |version| DatedCounts {
+            counts: PostCounts { version, ..PostCounts::default() },
+            created_at_s: 5,
+        };
+        let mut shown = ShownCounts::default();
+        shown.record_eviction(5);
+        assert_eq!(shown.raise_counts(post, read(4), false).version, 4);
+        assert_eq!(shown.find_counts(post, || 5), None);
+        assert_eq!(shown.raise_counts(post, read(3), true).version, 4);
+        assert_eq!(shown.find_counts(post, || 5), Some(read(4).counts));
+    }
 }

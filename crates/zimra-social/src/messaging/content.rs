@@ -52,6 +52,13 @@ pub fn decode_annotation(record: &Record<impl AsRef<[u8]>>) -> Option<Content> {
     codec::decode(record.get_payload()?.strip_prefix(&AUXILIARY_PREFIX)?).ok()
 }
 
+/// Returns the target of `record`, if that is an edit or reaction that is not deleted. It does not read the text.
+pub(super) fn find_annotation_target(record: &Record<impl AsRef<[u8]>>) -> Option<u64> {
+    let mut payload = record.get_payload()?.strip_prefix(&AUXILIARY_PREFIX)?;
+    // The target is the first field of both variants.
+    codec::decode_next::<(u32, u64)>(&mut payload).ok().map(|(_, target)| target)
+}
+
 /// Returns whether `record` is a message, edit or reaction that is not deleted.
 pub fn is_erasable(record: &Record<impl AsRef<[u8]>>) -> bool {
     is_live_message(record) || (record.is_auxiliary() && record.get_payload().is_some())

@@ -162,6 +162,16 @@ impl Conversations {
         cells.filter(move |&cell| previous.replace(cell) != Some(cell))
     }
 
+    /// Counts the current members: those of `cell`, or else all.
+    pub fn count_members(&self, conversation: ConversationKey, cell: Option<CellId>) -> u32 {
+        self.list_members(conversation, cell).count() as u32
+    }
+
+    /// Like [`Self::count_participants`], for those in the home cell of `conversation`.
+    pub(crate) fn count_local_participants(&self, conversation: ConversationKey) -> u32 {
+        self.list_participants(conversation, Some(conversation.get_home_cell())).count() as u32
+    }
+
     /// Counts the current and former members, all of whom a deletion or a change visits.
     pub fn count_participants(&self, conversation: ConversationKey) -> usize {
         self.list_participants(conversation, None).count()

@@ -3,6 +3,7 @@
 //! Other accounts can add rows, and an inbox must fit in one frame of a checkpoint. An evicted row
 //! keeps its numbers, so that it returns with its read position and repeats no event.
 
+use std::cmp::Reverse;
 use std::ops::Bound;
 
 use super::row::{Row, RowKey};
@@ -13,12 +14,14 @@ use crate::Table;
 pub(super) type Rank = (bool, u64);
 
 const MIN_RANK: Rank = (false, 0);
+/// Every row at a multiple of this index is a sample. A creator of twice as many groups has two.
+const SAMPLE_INTERVAL: usize = 512;
 
 /// It is empty in a cell without a full inbox.
 #[derive(Default)]
 pub(crate) struct Evictions {
     /// By account index, every row of a full inbox with a lower bound of its rank. Only an eviction
-    /// raises a bound, so the change of a row costs nothing here.
+    /// raises a bound, so the change of a row costs nothing here. An entry can outlast its row.
     pub(crate) order: Table<(u32, Rank, RowKey), ()>,
     /// Each evicted row, and whether it is used.
     pub(crate) rows: Table<RowId, (Row, bool)>,
@@ -29,6 +32,42 @@ impl Evictions {
     pub(super) fn list_keys(&self, index: u32, first_key: RowKey) -> impl Iterator<Item = RowKey> {
         let row_ids = self.rows.range((index, first_key)..).map(|(row_id, _)| *row_id);
         row_ids.take_while(move |row_id| row_id.0 == index).map(|(_, key)| key)
+    }
+
+    /// Like [`Self::replace_lowest_row`], for the first unused group of the creator with the most `rows`,
+    /// if any has over [`SAMPLE_INTERVAL`]. So one account's groups replace each other.
+    pub(super) fn replace_excess_row(
+        &mut self,
+        (index, new_key): RowId,
+        rows: &[Row],
+        unused_rows: &Table<RowId, ()>,
+        is_evictable: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let samples = rows.iter().step_by(SAMPLE_INTERVAL).filter_map(|row| match row.key {
+            RowKey::Group { creator, .. } => Some(creator),
+            RowKey::Direct { .. } => None,
+        });
+        let samples = Vec::from_iter(samples);
+        let mut runs = Vec::from_iter(samples.chunk_by(PartialEq::eq).filter(|run| run.len() > 1));
+        runs.sort_by_key(|run| Reverse(run.len()));
+        let row_index = runs.into_iter().find_map(|run| {
+            let [first, last] =
+                [0, u32::MAX].map(|number| (index, RowKey::Group { creator: run[0], number }));
+            let keys = unused_rows.range(first..=last).map(|((_, key), ())| key);
+            let mut indexes =
+                keys.filter_map(|key| rows.binary_search_by_key(key, |row| row.key).ok());
+            indexes.find(|&it| is_evictable(it))
+        })?;
+        let Row { key, change_position, .. } = rows[row_index];
+        let mut entries = self.order.range((index, MIN_RANK, RowKey::FIRST)..);
+        let has_order = entries.next().is_some_and(|(entry, ())| entry.0 == index);
+        drop(entries);
+        if has_order {
+            self.order.remove(&(index, MIN_RANK, key));
+            self.order.remove(&(index, (false, change_position), key));
+            self.order.insert((index, MIN_RANK, new_key), ());
+        }
+        Some(row_index)
     }
 
     /// Returns the index of the lowest of `rows` that `is_evictable`, and replaces that row with
@@ -53,7 +92,10 @@ impl Evictions {
         loop {
             let entry @ (_, bound, key) = find_entry(&self.order, start)?;
             start = Bound::Excluded(entry);
-            let row_index = rows.binary_search_by_key(&key, |row| row.key).ok()?;
+            let Ok(row_index) = rows.binary_search_by_key(&key, |row| row.key) else {
+                self.order.remove(&entry);
+                continue;
+            };
             if is_evictable(row_index) {
                 self.order.remove(&entry);
                 let rank = get_rank(&rows[row_index]);

@@ -5,7 +5,7 @@
 //! whichever updates were lost, repeated or reordered before it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -27,6 +27,9 @@ use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::table::Lazy;
 use crate::{CellClock, DenseTable, Effects, PrefetchBatch, Rules, Table, prefetch_value};
+
+/// An inbox grows by this fraction of its rows, so a small one has no spare row.
+const SPARE_ROW_DIVISOR: usize = 32;
 
 /// A change of a conversation, as each member's inbox merges it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,6 +82,11 @@ impl Inboxes {
     /// Returns the position of the last change of the inbox of `owner`, or 0.
     pub fn get_last_position(&self, owner: AccountKey) -> u64 {
         self.get_inbox(owner).log.get_last_position()
+    }
+
+    /// Counts the rows of `owner`, without the evicted ones.
+    pub fn count_rows(&self, owner: AccountKey) -> u32 {
+        self.get_inbox(owner).rows.len() as u32
     }
 
     /// Lists the conversations of `owner`, including the evicted ones.
@@ -209,6 +217,7 @@ impl Inboxes {
 
     /// Returns up to `limit` rows that `is_selected`, most recently active first, and whether `range` has more.
     /// Each of the `unresolved` conversations gets an empty row at the position after the last.
+    /// It tests only the rows up to the first beyond the page.
     pub fn select_rows(
         &self,
         owner: AccountKey,
@@ -224,19 +233,19 @@ impl Inboxes {
         let Inbox { rows, log, .. } = self.get_inbox(owner);
         let keys = unresolved.iter().filter_map(|&conversation| RowKey::new(owner, conversation));
         let empty_rows = Vec::from_iter(keys.map(|key| Row::new(key, log.get_last_position() + 1)));
-        let rows = rows.iter().filter(|row| empty_rows.iter().all(|empty| empty.key != row.key));
-        let rows = rows
-            .filter(|row| is_selected(row))
-            .chain(&empty_rows)
-            .map(|row| (measure_distance(row), row));
-        let mut rows: Vec<_> = rows.filter(|(distance, _)| *distance > 0).collect();
-        let has_more = rows.len() > limit;
-        if has_more {
-            rows.select_nth_unstable_by_key(limit, |(distance, _)| *distance);
-            rows.truncate(limit);
-        }
-        rows.sort_unstable_by_key(|(_, row)| Reverse(row.activity_position));
-        (rows.iter().map(|(_, row)| (row.key.to_conversation(owner), **row)).collect(), has_more)
+        let distances = rows.iter().chain(&empty_rows).map(measure_distance).zip(0..);
+        let mut nearest = BinaryHeap::from_iter(distances.filter(|it| it.0 > 0).map(Reverse));
+        let indexes = std::iter::from_fn(|| nearest.pop().map(|Reverse((_, index))| index));
+        let selected = indexes.filter_map(|index: usize| match rows.get(index) {
+            Some(row) => Some(row)
+                .filter(|row| empty_rows.iter().all(|it| it.key != row.key) && is_selected(row)),
+            None => empty_rows.get(index - rows.len()),
+        });
+        let mut page = Vec::from_iter(selected.take(limit + 1));
+        let has_more = page.len() > limit;
+        page.truncate(limit);
+        page.sort_by_key(|row| Reverse(row.activity_position));
+        (page.iter().map(|row| (row.key.to_conversation(owner), **row)).collect(), has_more)
     }
 
     /// Returns the changes after `position` in order, or `CursorExpired` if it is outside the log.
@@ -375,8 +384,8 @@ impl Inboxes {
         (self.inboxes.get_or_default(index).insert_row(key, returning.map(|(row, _)| row)), changes)
     }
 
-    /// Removes the least recently changed row from the inbox of `new_row` if that is full, and a used
-    /// one only if there is no other.
+    /// Removes a row from the inbox of `new_row` if that is full: an unused group of a creator of very many,
+    /// or else the least recently changed row, and a used one only if there is no other.
     fn evict_row(&mut self, new_row: RowId, rules: Rules) -> Option<RowKey> {
         let (index, _) = new_row;
         let Inbox { rows, log, .. } = &mut **self.inboxes.get_or_default(index);
@@ -392,7 +401,19 @@ impl Inboxes {
             let get_rank = |row: &Row| {
                 (!self.unused_rows.contains_key(&(index, row.key)), row.change_position)
             };
-            self.evictions.replace_lowest_row(new_row, rows, get_rank, is_evictable)?
+            (rules >= Rules::V0_7)
+                .then(|| {
+                    self.evictions.replace_excess_row(
+                        new_row,
+                        rows,
+                        &self.unused_rows,
+                        is_evictable,
+                    )
+                })
+                .flatten()
+                .or_else(|| {
+                    self.evictions.replace_lowest_row(new_row, rows, get_rank, is_evictable)
+                })?
         };
         log.remove_row(row_index as u32);
         let row = rows.remove(row_index);
@@ -734,7 +755,9 @@ impl Inbox {
         let kind = if returning.is_some() { ChangeKind::RowChanged } else { ChangeKind::Joined };
         let change_position = self.log.push_change(row_index as u32, kind, 0);
         let row = returning.unwrap_or(Row::new(key, change_position));
-        self.rows.reserve_exact(1);
+        if self.rows.len() == self.rows.capacity() {
+            self.rows.reserve_exact(1 + self.rows.len() / SPARE_ROW_DIVISOR);
+        }
         self.rows.insert(row_index, Row { change_position, ..row });
         row_index
     }
@@ -833,6 +856,25 @@ mod tests {
         }
         let changes = inboxes.list_changes(owner, 0).unwrap();
         assert_eq!(changes.filter(|change| change.kind == ChangeKind::Deleted).count(), 1);
+    }
+
+    #[test]
+    fn page_tests_only_its_own_rows_and_one_more() {
+        let owner = AccountKey { cell: CellId(1), index: 0 };
+        let to_group = |number| ConversationKey::Group { creator: owner, number };
+        let mut inboxes = Inboxes::default();
+        inboxes.import_rows(owner, &Vec::from_iter((0..1000).map(|it| (to_group(it), 0))));
+        for (range, expected) in
+            [(RowRange::ActiveBefore(501), [499, 497]), (RowRange::ChangedAfter(500), [503, 501])]
+        {
+            let test_count = std::cell::Cell::new(0);
+            let (page, has_more) = inboxes.select_rows(owner, range, 2, &[], |row| {
+                test_count.update(|count| count + 1);
+                row.activity_position.is_multiple_of(2)
+            });
+            assert_eq!(Vec::from_iter(page.iter().map(|it| it.0)), expected.map(to_group));
+            assert!(has_more && test_count.get() <= 6, "test_count is {}", test_count.get());
+        }
     }
 
     #[test]

@@ -34,6 +34,7 @@ mod pending;
 mod positions;
 mod previews;
 mod reconciliation;
+mod record_filter;
 mod refusals;
 mod request_changes;
 mod row;
@@ -115,9 +116,11 @@ pub use previews::{
     is_copy_current,
 };
 pub(crate) use reconciliation::{reconcile_with_cells, reset_rows};
+pub use record_filter::RecordFilter;
 pub use refusals::{NewConversation, RefuseConversation, RequireAdmin, require_admin};
 pub(crate) use request_changes::RequestSnapshot;
 pub use row::{Row, RowRange};
+pub(crate) use row_checks::MAX_INLINE_ROW_COUNT;
 pub use row_checks::{CheckRows, LogRequestEvents, RowChecks};
 pub(crate) use row_settings::handle_block_changed;
 pub use row_settings::{

@@ -24,7 +24,7 @@ use crate::checkpoint::checkpoint_fields;
 use crate::{CellState, Effects, Rules, Table};
 
 /// The rows that the command which changes a block, follow or policy visits itself.
-pub(super) const MAX_INLINE_ROW_COUNT: usize = 64;
+pub(crate) const MAX_INLINE_ROW_COUNT: usize = 64;
 /// The rows of one [`CheckRows`] or [`LogRequestEvents`].
 const STEP_ROW_COUNT: usize = 1024;
 /// The accounts that an [`AccountSet`] distinguishes.

@@ -3,7 +3,7 @@
 //! A row's state follows from what its cell stores anyway, and from the settings that its owner has
 //! changed. So a notice tests nothing, and an account with the defaults has no entry here.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,12 @@ pub fn build_status_finder(state: &CellState, index: u32) -> impl Fn(&Row) -> Ro
             state.publishing.feeds.get_feed(index).list_active_sources().map(|it| it.1.author),
         )
     });
+    // A search of the follows is cheaper than their set, and a notice has only one row.
+    let is_first_search = Cell::new(true);
+    let is_followed = move |author| match is_first_search.take() {
+        true => state.publishing.feeds.get_feed(index).find_active_source(author).is_some(),
+        false => followed.contains(&author),
+    };
     move |row| {
         let row_id = (index, row.key);
         let get_initiator = || state.messaging.adders.get_initiator(row_id);
@@ -91,7 +97,7 @@ pub fn build_status_finder(state: &CellState, index: u32) -> impl Fn(&Row) -> Ro
         } else if state.publishing.is_blocking(index, get_initiator()) {
             ConversationState::Hidden
         } else if settings.get_policy(index) == ContactPolicy::Everyone
-            || followed.contains(&get_initiator())
+            || is_followed(get_initiator())
         {
             ConversationState::Active
         } else {

@@ -136,6 +136,11 @@ impl ResultQuery {
         StreamKey::Results(self.owner, self.kind)
     }
 
+    /// Returns the account that has sent the write.
+    pub fn get_sender(&self) -> AccountKey {
+        self.sender
+    }
+
     pub(crate) fn get_identity_hash(&self) -> [u8; 16] {
         self.identity_hash
     }

@@ -6,6 +6,5 @@ mod harness;
 mod network;
 mod retries;
 mod slow_links;
-mod slow_satellites;
 mod streams;
 mod time_limits;

@@ -18,17 +18,24 @@ pub(super) fn create_renamed_group(
     (user, stranger, conversation_id)
 }
 
-pub(super) fn fill_lists(user: TestUser, stranger: TestUser) {
+/// Evicts every earlier row of `owner`.
+pub(super) fn fill_list(owner: TestUser) {
+    let list_conversations = || {
+        let state = owner.cluster.get_state(owner.key.cell);
+        Vec::from_iter(state.messaging.inboxes.list_last_changes(owner.key).map(|it| it.0))
+    };
+    let earlier = list_conversations();
     for _ in 0..MAX_LISTED_CONVERSATIONS {
-        stranger.create_conversation(&[user], Some("Spam")).unwrap();
+        owner.create_conversation(&[], Some("Notes")).unwrap();
     }
+    assert!(list_conversations().iter().all(|it| !earlier.contains(it)));
 }
 
 #[test]
 fn evicted_conversation_returns_with_only_its_messages_unread() {
     let cluster = create_cluster();
     let (user, stranger, conversation_id) = create_renamed_group(&cluster);
-    fill_lists(user, stranger);
+    fill_list(user);
     stranger.send_text(conversation_id, "hello").unwrap();
     assert_eq!(user.list_conversations(SyncPosition::Newest, 1).items[0].unread_count, 1);
 }
@@ -39,7 +46,7 @@ fn read_that_restores_an_evicted_row_recounts_it() {
     cluster.set_old_rules(true);
     let (user, stranger, conversation_id) = create_renamed_group(&cluster);
     stranger.send_text(conversation_id, "hello").unwrap();
-    fill_lists(user, stranger);
+    fill_list(user);
     cluster.set_old_rules(false);
     cluster.move_lease(user.key.cell);
     assert_eq!(user.get_conversation(conversation_id).unwrap().unread_count, 1);
@@ -50,7 +57,7 @@ fn evicted_conversation_keeps_its_read_position_and_repeats_no_event() {
     let cluster = create_cluster();
     let (user, stranger, conversation_id) = create_renamed_group(&cluster);
     stranger.send_text(conversation_id, "hello").unwrap();
-    fill_lists(user, stranger);
+    fill_list(stranger);
     let stream = stranger.subscribe(None);
     user.send_text(conversation_id, "reply").unwrap();
     cluster.advance_time(DELIVERY_TIME);
@@ -64,24 +71,30 @@ fn account_deletion_erases_the_messages_of_an_evicted_conversation() {
     let cluster = create_cluster();
     let (user, stranger, conversation_id) = create_renamed_group(&cluster);
     stranger.send_text(conversation_id, "hello").unwrap();
-    fill_lists(user, stranger);
+    fill_list(stranger);
     stranger.delete_account(crate::testing::user::PASSWORD).unwrap();
     cluster.advance_time(Duration::from_secs(600));
     assert_eq!(user.list_history(conversation_id)[1].content, MessageContent::Deleted);
 }
 
 #[test]
-fn stranger_evicts_no_conversation_that_the_account_has_written_to() {
+fn stranger_evicts_no_other_conversation_even_if_the_account_has_never_read_it() {
     let cluster = create_cluster();
     let [user, friend, stranger] =
         ["amara", "bashir", "chidi"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
     user.send_text(user.create_conversation(&[friend], None).unwrap(), "hello").unwrap();
+    let sender = TestUser::sign_up(&cluster, "dayo", LAGOS);
+    sender.send_text(sender.create_conversation(&[user], None).unwrap(), "unread").unwrap();
     for _ in 0..MAX_LISTED_CONVERSATIONS {
         _ = stranger.create_conversation(&[user], Some("Spam"));
     }
+    friend.create_conversation(&[user], Some("Friends")).unwrap();
     let inboxes = &cluster.get_state(user.key.cell).messaging.inboxes;
-    let row = inboxes.get_row(user.key, ConversationKey::from_pair(user.key, friend.key));
-    assert!(row.is_some(), "the stranger's groups evicted the account's own conversation");
+    assert_eq!(inboxes.count_rows(user.key) as usize, MAX_LISTED_CONVERSATIONS);
+    for peer in [friend, sender] {
+        let row = inboxes.get_row(user.key, ConversationKey::from_pair(user.key, peer.key));
+        assert!(row.is_some(), "the stranger's groups evicted another conversation");
+    }
 }
 
 #[test]
@@ -99,6 +112,30 @@ fn all_permitted_streams_can_move_to_the_next_holder() {
         streams.push(stream);
     }
     assert_eq!(user.subscribe(None).take_error(), Some(ErrorCode::RateLimited));
+}
+
+#[test]
+fn only_open_streams_of_other_satellites_count_toward_the_limit() {
+    let cluster = create_cluster();
+    let user = TestUser::sign_up(&cluster, "amara", LAGOS);
+    let subscribe = |_| user.subscribe_at(cluster.get_access_service(), None);
+    let mut streams = Vec::from_iter((0..MAX_EVENT_STREAMS).map(subscribe));
+    assert!(streams.iter_mut().all(|stream| stream.take_error().is_none()));
+    let open_stream = || {
+        let mut stream = user.subscribe(None);
+        cluster.advance_time(DELIVERY_TIME);
+        stream.take_error()
+    };
+    // The last polls of these streams outlast their move.
+    let moved = Vec::from_iter((0..10).map(|_| {
+        streams.pop();
+        user.resume_stream(None)
+    }));
+    streams.pop();
+    assert_eq!(open_stream(), None);
+    streams.extend(moved);
+    streams.extend((0..200).map(|_| user.resume_stream(None)));
+    assert_eq!(open_stream(), Some(ErrorCode::RateLimited));
 }
 
 #[test]

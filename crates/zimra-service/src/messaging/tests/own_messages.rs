@@ -175,11 +175,11 @@ fn admin_reads_its_deletion_of_an_unread_message_in_the_count() {
 fn withheld_messages_of_an_evicted_row_count_after_the_end_of_the_block() {
     let cluster = create_cluster();
     let (user, stranger, id) = super::capacity::create_renamed_group(&cluster);
-    let [member, spammer] = ["bashir", "dayo"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+    let member = TestUser::sign_up(&cluster, "bashir", LAGOS);
     stranger.add_unchecked_member(id, member, None);
     user.set_blocked(member, true);
     (0..3).for_each(|_| drop(member.send_text(id, "withheld").unwrap()));
-    super::capacity::fill_lists(user, spammer);
+    super::capacity::fill_list(user);
     user.set_blocked(member, false);
     cluster.advance_time(60 * DELIVERY_TIME);
     member.send_text(id, "text").unwrap();

@@ -250,6 +250,51 @@ fn counts_of_a_single_read_outlast_a_lease_change_and_the_eviction_of_their_entr
 }
 
 #[test]
+fn feed_loads_and_keeps_its_counts_while_another_account_causes_evictions() {
+    let cluster = TestCluster::with_config(|config| config.limits.account_writes.burst = u32::MAX);
+    let [alice, bob, _] = sign_up_users(&cluster);
+    let pager = TestUser::sign_up(&cluster, "pager", DHAKA);
+    set_following(bob, alice, true).unwrap();
+    let post_id = create_post(alice, "post");
+    wait_for_delivery(&cluster);
+    let old_ids = create_posts(pager, 0..1000);
+    wait_for_delivery(&cluster);
+    let liked_ids = create_posts(pager, 0..1100);
+    liked_ids.iter().for_each(|&id| set_liked(pager, id, true).unwrap());
+    liked_ids.chunks(200).for_each(|ids| assert_eq!(get_texts(pager, ids).len(), ids.len()));
+    let get_eviction_count = || cluster.get_state(bob.key.cell).shown_counts.get_eviction_count();
+    let first_holder = get_satellite(&cluster, bob.key.cell);
+    for like_count in [0, 1] {
+        let paging = async {
+            for ids in old_ids.chunks(200).cycle() {
+                let request = pager.build_request(PostRequest::GetPosts { post_ids: ids.to_vec() });
+                cluster.send_request(&request).await.unwrap();
+            }
+        };
+        let request =
+            bob.build_request(PostRequest::GetFeed { position: SyncPosition::Newest, limit: 20 });
+        let (load, eviction_count) =
+            (Box::pin(cluster.send_request(&request)), get_eviction_count());
+        let result = cluster.block_on(futures::future::select(load, Box::pin(paging)));
+        let futures::future::Either::Left((Ok(Response::Feed(page)), _)) = result else {
+            panic!("the feed load has failed");
+        };
+        assert_eq!(
+            page.items.decode().unwrap()[0].counts.map_or(0, |it| it.like_count),
+            like_count
+        );
+        assert!(get_eviction_count() > eviction_count + 1);
+        if like_count == 0 {
+            cluster.move_lease(bob.key.cell);
+            set_liked(alice, post_id, true).unwrap();
+        }
+    }
+    // The first holder has a copy without the like.
+    cluster.move_lease_to(bob.key.cell, first_holder);
+    assert_eq!(get_feed_counts(bob), [1, 0, 0]);
+}
+
+#[test]
 fn counts_after_a_forced_recovery_supersede_the_lost_ones() {
     let cluster = TestCluster::new();
     let [alice, bob, _] = sign_up_users(&cluster);

@@ -192,6 +192,11 @@ impl Feed {
         self.list_sources().filter(|(_, source)| source.is_active)
     }
 
+    /// Counts the sources, including the inactive ones.
+    pub fn count_sources(&self) -> u32 {
+        self.sources.len() as u32
+    }
+
     /// Returns the source at `slot`, which must exist.
     pub(super) fn get_source(&self, slot: u16) -> Source {
         Source::from_row(self.sources.get(slot.into()))

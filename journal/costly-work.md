@@ -1,0 +1,42 @@
+# Charging costly work to its account
+
+## Problem
+
+Admission counts requests, and cells take turns. At the documented limits, one request costs a thousand times as much as another: a list of 50,000 rows, a group of 1,024 members, a page behind
+an old reaction. Testers found one such case after another (limit-1 to 6, 9 and 11), and each fix made one operation cheaper. The rule that they broke is that no account may decide how long another waits.
+
+## Options
+
+The rejected ones were not built.
+
+| Option | Verdict |
+|---|---|
+| Measure each request's processor time | A burst has started before its first cost is known. A commit's cost falls on other satellites, and the simulator would not be deterministic. |
+| A token bucket of cost for each account | It needs the machine's speed: too high a rate protects nobody on a slow machine, and too low a one refuses requests on an idle one. |
+| Weights in the core's admission | It runs before authentication and on the access satellite, so it knows neither the account nor its sizes. A write's cost is in the conversation's cell. |
+| A window for each account | A hundred accounts have a hundred windows. |
+| A window of archived records in the reader's cell | It includes the round trip, and must assume 16 KiB for each record. Pages of short messages would load one at a time. |
+| **One window for each resource, where it is used, and accounts take turns** | Chosen. A slow machine releases it more slowly, so the estimates need only be in proportion. |
+
+Cheap work bypasses the windows, which keeps sends and feed loads as they were. The thresholds are such that a whole admission batch, or an account's whole burst of writes, is a few windows.
+
+## Every operation
+
+| Operations | What a user can make large | Bound |
+|---|---|---|
+| Send, edit, reaction, deletion, change to a group | Bytes; local members and former members | Charged at the proposal, in the conversation's cell. Other cells' members are the [outbox](outbox.md)'s. |
+| New conversation | Members; the rows of their inboxes | Charged at its start, and at the proposal |
+| Post, upload | Bytes | Charged at the proposal |
+| Follow, block | Follows; 64 rows | Charged at the proposal. Further rows are [left to readers](bugs/blocks-visited-every-group.md). |
+| Positions, lookups, all pages | Items; the follows or blocks that they visit | Charged at the start |
+| Conversation list, export | Rows | Charged at the start. An export stays quadratic in the conversations. |
+| History, last message, edits, unread senders, erasure | Records in between | [Filtered](bugs/reaction-amplified-every-page.md) and charged at the archive holder |
+| Followers | A cell's accounts | Charged in each follower cell |
+| Sign-up, sign-in and other uses of a password | Nothing | Their own class and threads |
+
+## Not covered
+
+- Event streams are bounded by their number and batches, but not charged.
+- An eviction of shown counts visits all of a cell's entries in one command, once for each eighth of them.
+- A flood of cheap requests shares its cell's queue in the core's admission with that cell's other accounts.
+- A request that waits here is not marked as shed when it is refused, so clients do not slow their other accounts for it.
