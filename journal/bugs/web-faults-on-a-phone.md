@@ -8,6 +8,6 @@ Smaller faults. Found by model testers of the web client.
 
 **Fix.** Sizes follow the font, and rows wrap. Those elements follow the conversation. A tab keeps its chats' titles and the last feed. A write that is limited for over a minute is refused with its delay.
 
-**Tests.** Seen to fail without the fix: `phone.test.js`, and "the quote of a draft follows its message's deletion".
+**Tests.** Seen to fail without the fix: the tests of `phone.test.js`, each at its first fault, and "the quote of a draft follows its message's deletion".
 
 **Cost.** The chat with a suspended account has no composer either, because the API answers as for a deleted one.

@@ -1,7 +1,7 @@
 // Prepares a chosen file for its upload. No first screen needs this.
 
 import {ApiError} from "./api.js";
-import {extractAnimation, isTruncatedJpeg} from "./image-formats.js";
+import {extractAnimation} from "./image-formats.js";
 import {eraseVideoMetadata} from "./video-metadata.js";
 
 const MAX_FILE_BYTES = 1024 * 1024;
@@ -45,11 +45,10 @@ export async function prepareFile(source, maxEdgePx = 1280) {
  * @param {string} code That of the error if `source` cannot be decoded.
  */
 async function preparePhoto(source, maxEdgePx, code) {
-	const bytes = new Uint8Array(await source.arrayBuffer());
-	const image = await createImageBitmap(source).catch(() => {});
-	// A browser may decode what it has of a truncated file.
-	if (!image || isTruncatedJpeg(bytes)) throw new ApiError({status: 400, code});
-	const animation = extractAnimation(bytes);
+	const image = await createImageBitmap(source).catch(() => {
+		throw new ApiError({status: 400, code});
+	});
+	const animation = extractAnimation(new Uint8Array(await source.arrayBuffer()));
 	if (animation)
 		return {blob: checkSize(animation), details: {width: image.width, height: image.height}};
 	const scale = Math.min(1, maxEdgePx / Math.max(image.width, image.height));

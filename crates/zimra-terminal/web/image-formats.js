@@ -1,4 +1,4 @@
-// Reads the structure of image files, for what a canvas cannot do: it keeps one frame, and hides damage.
+// Removes the metadata of an animated image, of which a canvas would keep only one frame.
 
 import {ApiError} from "./api.js";
 
@@ -11,22 +11,6 @@ const WEBP_FLAGS = 0x12;
 /** @type {(bytes: Uint8Array, offset: number, length?: number) => string} */
 export function readText(bytes, offset, length = 4) {
 	return String.fromCharCode(...bytes.subarray(offset, offset + length));
-}
-
-/**
- * Returns whether `bytes` is a JPEG file that lacks the marker of its image's end.
- * @param {Bytes} bytes
- */
-export function isTruncatedJpeg(bytes) {
-	if (readText(bytes, 0, 2) !== "\xff\xd8") return false;
-	for (let offset = 2; (offset = bytes.indexOf(0xff, offset) + 1);) {
-		const marker = bytes[offset];
-		if (marker === 0xd9) return false;
-		// A segment can contain the marker, as that of a thumbnail does. Restart markers have no length.
-		if (marker >= 0xc0 && marker < 0xff && (marker < 0xd0 || marker > 0xd9))
-			offset += 1 + 256 * bytes[offset + 1] + bytes[offset + 2] || bytes.length;
-	}
-	return true;
 }
 
 /**
