@@ -10,7 +10,8 @@ directory's search (directory-healing.md). The options for its start:
 |---|---|
 | All three scheduled voters have timed out | In the `full` profile, a caller did not find the cell in two requests beyond 20 vacant owners. A near caller would also start it during an ordinary failover. |
 | Two have | Not tried: a follower that forwards to a failed holder looks silent, so a lost host would make every caller open 16 connections. |
-| After 1 s and two failures, or eight failures | Chosen. |
+| After 1 s and two failures, or eight failures | Chosen at first. It left a write no time, and notices never started it. |
+| Also at the first timeout, if the next owner has sent no frame for 1.5 s | [Chosen](bugs/lost-owners-hid-their-cell.md). The first round asks only the three voters, so a failover opens no further connection. |
 
 The previous owner was at first among the queried satellites. It is alive and knows nothing at the start of a run, which would end every search at its first window.
 

@@ -54,4 +54,4 @@ On a quiet 32-core machine, one run of `starved_machine` at 964eba2a had no elec
 
 - A holder whose turns take seconds keeps its leases, but answers late. The 1,167 violations were all of P5: 1,090 late answers, 76 late deliveries and one late feed entry.
 - Before Linux 6.12 the responder waits for a whole round of the run queue. That was not measured.
-- A holder that is starved without a break, and whose TCP path alone is cut, is not replaced by followers that are starved too.
+- A holder that is starved without a break, and whose TCP path alone is cut, was not replaced by followers that are starved too. That is [fixed](bugs/probes-excused-a-cut-path.md).

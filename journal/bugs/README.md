@@ -267,6 +267,12 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [During a drain, a slow host left a cell on one host](slow-host-left-a-cell-on-one-host.md)
 - [Three lost satellites hid their host, and vacant slots delayed a repair](lost-satellites-hid-their-host.md)
 - [A replica with a slower disk never replaced a lost voter](slower-replica-never-voted.md)
+- [Lost owners hid their cell from notices, sign-ups and first requests](lost-owners-hid-their-cell.md)
+- [A partition's first upload waited for lost holders](first-upload-waited-for-lost-holders.md)
+- [A host's emulated fault cut off a satellite of another host](host-fault-cut-off-another-satellite.md)
+- [Lost frames left a follower a commit behind, and a former standby with its copy](lost-frames-left-stale-copies.md)
+- [A cell that took longer than a tenure to copy never handed off](large-cell-never-handed-off.md)
+- [Probes excused a starved holder's cut path for ever](probes-excused-a-cut-path.md)
 - [A group on the last of three hosts never committed again](group-on-the-last-host-never-committed.md)
 - [One blocked worker of a divided zone failed all reads of its gateway](blocked-worker-stopped-a-gateway.md)
 - [A deletion in a lost cell was acknowledged without its standby](lost-cell-acknowledged-a-deletion.md)

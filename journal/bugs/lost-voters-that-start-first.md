@@ -37,6 +37,17 @@ A model reviewer saw that the table below omits the choices between half and all
 **Cost.** After all voters have restarted, a cell waits if five arbiters on several hosts are silent, where it took nine. With a random quarter of the slots vacant and not retired, that has a probability of 37% instead of 0.7%.
 It loses nothing, and `zimra retire` ends the wait. `recovery_on_good_disks_needs_three_quarters_of_the_arbiters_or_all_hosts_but_one` replaces the test of half.
 
+**No rule lowers the 37% and keeps all of that safety.** A set that waits today lacks five arbiters. A recovery on exactly the satellites outside it is safe today, and is not if that set serves, by the argument below.
+These trades were computed for a random quarter of vacant slots, and none was built:
+
+| Rule | A restart waits | What it gives up |
+|---|--:|---|
+| 9 of 16 arbiters | 2.7% | Recoveries on five to seven arbiters, such as two of five hosts |
+| 11/16 of 64, 128 or 256 arbiters | 16%, 7%, 1% | Recoveries that were recorded on only 16. A restart opens 4 to 16 times the connections, which already [limit a starved one](start-fed-on-itself.md). |
+| Each arbiter has a deputy on its host, and 8 answer themselves | about 1% | No recovery on whole hosts, but those after the loss of half to two thirds of the satellites at random |
+
+The deputies are the best of these, but they trade a wait that `zimra retire` ends for lost writes.
+
 ## What stays open, and why no fix exists
 
 `all_hosts_but_one_that_were_lost_and_start_first_elect_no_holder` and `all_voters_restart_and_recover_without_the_other_satellites` are expected to fail.

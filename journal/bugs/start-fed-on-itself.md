@@ -34,5 +34,7 @@ On 4 cores, 50-60 satellites answer no status request. That is about the number 
 The requests to them should wait for their answers instead of a timer: one request to a silent peer, and the others once it has answered. By reading, a candidate whose round trips
 exceed a second also starts a new vote on old pre-votes, before its last one is answered.
 
+A second attempt made a restarted replica wait eight queue delays longer after each vote that it requested or granted. No cell of the simulator's eight starved starts got a holder with it, so it was not kept.
+
 The simulator shows such a limit with one cell. If every turn waits 400 ms for a core, the cell has a holder after 11 s; with 600 or 800 ms after about 60 s; and with 1.2 s not within 2 minutes.
 `cell_gets_a_holder_after_a_starved_start` is expected to fail. The simulator has no handshakes between satellites.

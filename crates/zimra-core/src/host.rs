@@ -156,11 +156,7 @@ impl Host for WorkerHost {
         if self.groups.get_served_group(cell).is_some() {
             return self.worker.address.satellite;
         }
-        self.sender.calls.borrow_mut().router.guess_holder(
-            self.worker.get_time(),
-            Target::Cell(cell),
-            0,
-        )
+        self.sender.calls.borrow_mut().locate_cell(&*self.sender, cell)
     }
 
     fn is_worker_responsive(&self, worker: WorkerAddress) -> bool {

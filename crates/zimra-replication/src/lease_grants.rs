@@ -86,7 +86,8 @@ impl LeaseGrants {
     }
 
     /// Gives a starved satellite the longest failure timeout. Unless this one `has_spare_cpu`, it
-    /// would be no faster as the holder, so the timeout also restarts.
+    /// would be no faster as the holder, so the timeout also restarts. Probes take another path than
+    /// heartbeats, so they excuse no silence beyond `orphan_timeout`.
     pub(crate) fn handle_probe_answer(
         &mut self,
         config: &Config,
@@ -95,7 +96,10 @@ impl LeaseGrants {
         has_spare_cpu: bool,
     ) {
         for (sender, grant) in &mut self.by_sender {
-            if sender.satellite == answer.from && answer.started_at <= grant.renewed_at {
+            if sender.satellite == answer.from
+                && answer.started_at <= grant.renewed_at
+                && now < grant.renewed_at + config.orphan_timeout
+            {
                 let start = if has_spare_cpu { grant.renewed_at } else { now };
                 let end = start + config.get_failure_timeout(Duration::MAX);
                 if !has_spare_cpu {

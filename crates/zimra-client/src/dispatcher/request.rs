@@ -294,7 +294,10 @@ impl<R: ReplySender> PendingRequest<R> {
             estimators.map(|it| 2 * it.get_response_timeout()).max().filter(|it| *it > HEDGE_DELAY)
         };
         match active_count {
-            _ if self.hashes_password => PASSWORD_HEDGE_DELAY * active_count,
+            // An attempt that waits for its connection has cost no hash.
+            _ if self.hashes_password && self.transmission_count > 0 => {
+                PASSWORD_HEDGE_DELAY * active_count
+            }
             _ if self.transfers_part => PART_HEDGE_DELAY * active_count,
             // A read has no time limit that a slow satellite's neighbour could help to keep.
             _ if !self.is_write
@@ -365,6 +368,9 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
+            if self.hashes_password {
+                self.next_attempt_at = context.now.monotonic + self.get_hedge_delay(context);
+            }
             self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
             self.attempts[index].started_at = context.now.monotonic;
             self.trace_attempt(satellite, None);

@@ -7,6 +7,7 @@
 //! Shortly before a handoff the client watches the owner's lease, and then changes satellite when the
 //! lease moves. So neither a clock offset nor a late handoff makes a satellite forward its requests.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -232,13 +233,17 @@ impl Router {
         candidates.retain(|satellite| {
             schedule.get_ground_delay(*location, *satellite, now.wall + margin).is_some()
         });
-        candidates.sort_by_key(|&satellite| {
-            let owner = plan.tenure.owner;
-            // The owner's whole host may have failed.
+        candidates.sort_by_key(|&satellite| schedule.estimate_delay(satellite, plan.next_owner));
+        let (owner, mut planes) = (plan.tenure.owner, Vec::new());
+        let keys = candidates.into_iter().enumerate().map(|(index, satellite)| {
+            // The owner's whole host may have failed, or a run of slots may be vacant. So the planes take turns.
             let shares_host = schedule.get_host(satellite) == schedule.get_host(owner);
-            (satellite != owner, shares_host, schedule.estimate_delay(satellite, plan.next_owner))
+            let plane = (schedule.get_constellation().get_plane(satellite), shares_host);
+            planes.extend((satellite != owner).then_some(plane));
+            let turn = planes.iter().filter(|it| **it == plane).count();
+            ((satellite != owner, shares_host, turn, index), satellite)
         });
-        self.candidates = candidates;
+        self.candidates = BTreeMap::from_iter(keys).into_values().collect();
         self.candidates_expire_at = now.monotonic + margin / 4;
     }
 }

@@ -10,6 +10,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::{Either, pending, select};
 use zimra_protocol::{
     CellId, Error, ErrorCode, GroupId, LEASES_PER_RECOVERY, LeaseNumber, Priority, codec,
 };
@@ -21,6 +22,7 @@ use crate::directory::{DirectoryEntry, DirectoryKey};
 use crate::group_state::ACTIVATE_COMMAND;
 use crate::groups::Groups;
 use crate::rpc::caller::CallSender;
+use crate::rpc::calls::ATTEMPT_MARGIN;
 use crate::rpc::wire::{HolderCall, Target};
 use crate::worker::Worker;
 
@@ -52,9 +54,42 @@ impl Creation {
                 handler_time: CREATION_TIMEOUT / 4,
                 ..CallOptions::default()
             };
-            self.sender.call_holder(target, &HolderCall::CreateCell, options).await?;
+            let create =
+                || Box::pin(self.sender.call_holder(target, &HolderCall::CreateCell, options));
+            let result = match select(create(), Box::pin(self.wait_for_other_creator(cell))).await {
+                Either::Left((result, _)) => Some(result),
+                Either::Right(_) => None,
+            };
+            match result {
+                Some(result) => result?,
+                None => create().await?,
+            };
         }
         Ok(())
+    }
+
+    /// Returns if the owner of `cell` is silent, once calls go to a satellite that runs. Each attempt on
+    /// a lost one would take as long as a creation.
+    async fn wait_for_other_creator(&self, cell: CellId) {
+        let Worker { schedule, timers, address, .. } = &*self.worker;
+        let start = self.worker.get_time();
+        let owner = schedule.get_tenure(cell, start.wall).owner;
+        loop {
+            timers.sleep_until(self.worker.get_time().monotonic + ATTEMPT_MARGIN).await;
+            let now = self.worker.get_time().monotonic;
+            if owner == address.satellite
+                || !self.sender.borrow_health().is_silent(now, owner, now - start.monotonic)
+            {
+                return pending().await;
+            }
+            if self.sender.calls.borrow_mut().search_for_creator(
+                &*self.sender,
+                cell,
+                start.monotonic,
+            ) {
+                return;
+            }
+        }
     }
 
     /// Runs on the holder of an attempt until the attempt is active. Returns false if it has lost.

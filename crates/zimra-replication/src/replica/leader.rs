@@ -41,8 +41,10 @@ pub(super) struct Leader {
     /// One entry per satellite with a voter or a learner, other than this one.
     pub(super) followers: Vec<Progress>,
     pub(super) placement: Option<Placement>,
-    /// The follower that is kept to replace an unreachable voter, although `placement` dropped it.
+    /// The follower that is kept to replace a voter, although `placement` dropped it.
     pub(super) interim_voter: Option<SatelliteId>,
+    /// Whether this lease has retired a follower during its checkpoint.
+    pub(super) has_wasted_checkpoint: bool,
     /// The index up to which the leader's own log is synced.
     pub(super) synced_index: u64,
     /// The index of the first entry of this term.
@@ -94,6 +96,7 @@ impl<M: StateMachine> Replica<M> {
             followers: Vec::new(),
             placement: None,
             interim_voter: None,
+            has_wasted_checkpoint: false,
             synced_index: 0,
             term_start_index: last.index + u64::from(last.term < self.term),
             is_by_transfer: by_transfer,

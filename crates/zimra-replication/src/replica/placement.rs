@@ -72,7 +72,8 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn select_successor(&self, context: &Context<M>, leader: &Leader) -> Option<Member> {
-        let satellite = leader.placement.as_ref()?.leader;
+        let satellite =
+            self.select_interim_leader(leader).unwrap_or(leader.placement.as_ref()?.leader);
         let member = self.find_caught_up(context, leader, satellite)?;
         let is_voter = self.log.get_membership().contains(member);
         (is_voter && !context.peers.is_suspected(satellite)).then_some(member)
@@ -224,6 +225,7 @@ impl<M: StateMachine> Replica<M> {
             && let RoleState::Leader(leader) = &mut self.role
         {
             let progress = leader.followers.remove(index);
+            leader.has_wasted_checkpoint |= progress.is_installing();
             let history = self.get_history();
             let notice = Notice::Retire { term: self.term, replica: progress.replica, history };
             context.peers.post_notice(progress.satellite, self.group, notice);

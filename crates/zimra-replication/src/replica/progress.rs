@@ -67,7 +67,8 @@ pub(super) struct Progress {
     awaited_commit_index: Option<u64>,
     /// The commit index of the last notice or acknowledged append.
     announced_commit_index: u64,
-    /// The last index of the newest entries sent, and the commit index that accompanied them.
+    /// The highest index sent, and the commit index that first accompanied it. An acknowledgement does not
+    /// show which transmission has arrived.
     carried_commit: (u64, u64),
     /// When the current wait for a response began. `None` makes the next probe immediate.
     waiting_since: Option<MonotonicTime>,
@@ -95,7 +96,7 @@ impl Progress {
             priority: Priority::Control,
             awaited_commit_index: None,
             announced_commit_index: 0,
-            carried_commit: (0, 0),
+            carried_commit: (sent_index, 0),
             waiting_since: None,
             lag_sample: None,
             lag: Duration::MAX,
@@ -350,7 +351,9 @@ impl Progress {
             }
             self.lag_sample.get_or_insert((last_index, context.now));
             self.send_append(context, source, true);
-            self.carried_commit = (self.sent_index, source.commit.position.index);
+            if self.sent_index > self.carried_commit.0 {
+                self.carried_commit = (self.sent_index, source.commit.position.index);
+            }
         }
     }
 

@@ -19,8 +19,6 @@ use crate::log::{Entry, Position};
 use crate::message::{CheckpointHeader, GroupMessage, StreamMessage, StreamPart};
 use crate::record::Record;
 
-/// The longest interval at which a copy that is no longer fed asks whether another has replaced it.
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(30);
 /// The first query goes to this many candidates, and later ones to all.
 const FIRST_QUERY_CANDIDATE_COUNT: usize = 2;
 
@@ -54,7 +52,8 @@ struct StandbyCopy {
     fed_at: MonotonicTime,
     /// When it last had every entry that its holder had committed.
     completed_at: Option<MonotonicTime>,
-    query_count: u32,
+    /// Whether it has asked for its replacement since `fed_at`. Silence may be a lost frame, so it never backs off.
+    has_queried: bool,
     queried_at: MonotonicTime,
 }
 
@@ -96,7 +95,7 @@ impl StandbyCopy {
     }
 
     fn record_feeding(&mut self, now: MonotonicTime) {
-        (self.fed_at, self.query_count) = (now, 0);
+        (self.fed_at, self.has_queried) = (now, false);
     }
 
     /// Appends those of `entries` that follow the copy. Returns whether it then ends with them.
@@ -189,11 +188,10 @@ impl StandbyCopy {
     }
 
     fn get_query_time(&self, policy: &StandbyPolicy) -> MonotonicTime {
-        match self.query_count {
-            0 => self.fed_at + policy.get_stale_age(),
-            count => {
-                self.queried_at + MAX_QUERY_INTERVAL.min(policy.interval / 2 * (1 << count.min(8)))
-            }
+        if self.has_queried {
+            self.queried_at + policy.interval
+        } else {
+            self.fed_at + policy.get_stale_age()
         }
     }
 }
@@ -397,7 +395,7 @@ impl StandbyStore {
                 position => {
                     let mut candidates = (policy.list_candidates)(key.to_copied_group(), 0);
                     candidates.retain(|candidate| *candidate != context.satellite);
-                    if copy.query_count == 0 {
+                    if !copy.has_queried {
                         candidates.truncate(FIRST_QUERY_CANDIDATE_COUNT);
                     }
                     for (to, position) in position.iter().flat_map(|position| {
@@ -406,7 +404,7 @@ impl StandbyStore {
                         let query = StandbyMessage::CopyQuery { position, fed_at: copy.fed_at };
                         context.outbox.send_to_group(to, key, GroupMessage::Standby(query));
                     }
-                    (copy.query_count, copy.queried_at) = (copy.query_count.saturating_add(1), now);
+                    (copy.has_queried, copy.queried_at) = (true, now);
                 }
             }
         }

@@ -294,3 +294,19 @@ fn lost_voter_is_replaced_although_each_placement_ends_before_its_checkpoints() 
     assert!(voters.iter().all(|voter| voter.0 != 2), "the voters are {voters:?}");
     cluster.heal_and_check().unwrap();
 }
+
+#[test]
+fn group_hands_off_and_replaces_its_voters_although_a_checkpoint_takes_several_placements() {
+    let staging_bytes_per_second = STATE_BYTES as u64 / 5;
+    let mut cluster =
+        Cluster::start_with(40, Config { staging_bytes_per_second, ..Config::default() }, 1);
+    (0..CHUNK_COUNT).for_each(|_| cluster.write(0, CHUNK_BYTES));
+    for node in 0..37 {
+        cluster.set_placement(build_placement(node, [node, node + 1, node + 2], &[]));
+        cluster.run_for(from_ms(1000));
+    }
+    let status = cluster.get_status(cluster.find_readable().unwrap()).unwrap();
+    assert!(status.voters.iter().all(|voter| voter.0 > 2), "{status:?}");
+    assert!(status.holder.unwrap().0 > 18, "{status:?}");
+    cluster.heal_and_check().unwrap();
+}

@@ -44,6 +44,13 @@ fn starved_holder_is_replaced_in_time_once_it_dies_restarts_or_is_cut_off() {
 }
 
 #[test]
+fn starved_holder_that_only_probes_reach_is_replaced() {
+    let mut cluster = start_starved_cluster();
+    cluster.intercept = |frame| frame.from == 0 || frame.to == 0;
+    cluster.wait_until(from_ms(12_000), |it| it.is_readable(1) || it.is_readable(2));
+}
+
+#[test]
 fn followers_with_spare_cpu_wait_only_for_the_longest_failure_timeout() {
     let mut cluster = Cluster::start();
     cluster.nodes[0].is_starved = true;

@@ -219,3 +219,22 @@ fn frame_with_a_command_that_does_not_decode_is_refused() {
     assert!(result.is_err());
     cluster.heal_and_check().unwrap();
 }
+
+/// The follower's sync outlasts the commit, and the retransmissions that carry the commit index are lost.
+#[test]
+fn late_acknowledgement_of_a_first_transmission_does_not_hide_a_lost_commit_index() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::start_with(3, Config::default(), seed);
+        cluster.nodes[2].disk.latency = from_ms(150);
+        cluster.loss_probability = 0.3;
+        for _ in 0..5 {
+            cluster.propose_everywhere(0);
+            cluster.run_for(from_ms(60));
+        }
+        cluster.run_for(from_ms(1000));
+        cluster.loss_probability = 0.0;
+        cluster.run_for(from_ms(5000));
+        let indexes = [0, 1, 2].map(|node| cluster.get_status(node).unwrap().commit_index);
+        assert_eq!(indexes, [indexes[0]; 3], "seed {seed}");
+    }
+}

@@ -23,6 +23,7 @@ mod cell_calls;
 mod chunks;
 mod copy_timeout;
 mod early_erasures;
+mod first_holders;
 mod healing;
 mod holder;
 mod image;
@@ -50,6 +51,7 @@ pub(crate) use archiver::{archive_due_records, handle_lease_acquired, handle_lea
 pub(crate) use calls::{IndexMatch, WorkerCall, WorkerReply, handle_worker_call};
 pub(crate) use capacity::{check_append_capacity, check_write_capacity};
 pub(crate) use cell_calls::{CellCall, CellReply, handle_cell_call};
+pub(crate) use first_holders::prepare_partition;
 pub(crate) use holder::Holder;
 pub use image::PartitionImage;
 pub(crate) use lost_erasures::probe_unknown_partitions;

@@ -15,7 +15,7 @@ use zimra_social::streams::{Record, StreamKey};
 use super::files::is_deleted;
 use super::has_file_effects;
 use crate::Service;
-use crate::archive::OpenUpload;
+use crate::archive::{OpenUpload, prepare_partition};
 use crate::records::KeyLookup;
 use crate::validation::create_field_error;
 use crate::writes::{Caller, NewRecord, WriteId, WriteOperation};
@@ -155,6 +155,7 @@ impl<'a> WriteOperation<'a> for UploadCreation<'a> {
             |append| CreateUpload { append, now, quota_bytes, upload_expiry, file_expiry };
         let record = record.into_record(service.host.get_time().wall);
         check_purpose(service, stream, &record).await?;
+        Box::pin(prepare_partition(service, owner.cell, stream)).await?;
         let stored = service.append_record(stream, record, None, build_command).await?;
         let key =
             MediaKey { owner, purpose, sequence: stored.sequence as u32, media_type, byte_count };

@@ -113,3 +113,18 @@ fn block_after_a_handoff_waits_for_the_replacement_of_a_stopped_standby() {
         assert!(find_newest_copy(cluster).1 > status.last_position.unwrap().1);
     }
 }
+
+#[test]
+fn former_standby_drops_its_copy_soon_after_its_queries_arrive_again() {
+    let cluster =
+        &mut start_cluster_with(ClusterConfig { time_scale: 0.001, ..ClusterConfig::load_dev() });
+    sign_up(cluster, "lagos", 6.5, 3.4);
+    run_for(cluster, MAX_STANDBY_LAG);
+    let former = find_newest_copy(cluster).0;
+    // It declines replicas, so the copy stays on its replacement.
+    cluster.add_condition(former, Condition::Draining, Duration::from_secs(100));
+    cluster.add_condition(former, Condition::OutboundCutoff, Duration::from_secs(60));
+    run_for(cluster, Duration::from_secs(65));
+    let mut cores = cluster.list_cores().filter(|(address, _)| address.satellite == former);
+    assert!(cores.all(|(_, core)| core.list_standby_copies(&ReplicaFilter::All).is_empty()));
+}

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use zimra_config::ClusterConfig;
 use zimra_orbit::Location;
-use zimra_protocol::api::{AccountRequest, Password};
+use zimra_protocol::api::{
+    AccountRequest, Credentials, Password, PostRequest, Response, SyncPosition,
+};
 use zimra_protocol::{CellId, GroupId, SatelliteId};
 use zimra_replication::{GroupStatus, Role};
 
 use super::failover::{run_for, start_cluster_with};
-use super::requests::{build_sign_up_request, send_request};
+use super::forced_recovery::build_post;
+use super::requests::{build_sign_up_request, send_request, sign_up};
 use crate::cluster::{Cluster, Condition};
 use crate::random::Random;
 
@@ -102,9 +105,8 @@ impl Fixture {
             let password = Password("password".into());
             let sign_in = AccountRequest::SignIn { handle: "ada".into(), password, source: 0 };
             let caller = random.choose_item(&running);
-            let is_found = (0..2)
-                .any(|_| send_request(&mut self.cluster, caller, None, sign_in.clone()).is_ok());
-            assert!(is_found, "satellite {caller} did not find the cell in {context}");
+            let result = send_request(&mut self.cluster, caller, None, sign_in);
+            assert!(result.is_ok(), "satellite {caller} got {result:?} in {context}");
         }
     }
 
@@ -184,6 +186,76 @@ fn lost_voter_before_vacant_slots_is_replaced_within_ten_seconds() {
         let voters = fixture.list_running_voters();
         assert_eq!(voters.len(), 3, "before {vacant_count} vacant slots: {voters:?}");
         assert_eq!(schedule.measure_spread(&voters).host_count, host_count.min(3), "{voters:?}");
+    }
+}
+
+/// Runs of owners up to a whole plane, in a cluster of `full`. Each case has a host count and a length.
+const VACANT_RUNS: [(usize, usize); 5] = [(1, 2), (3, 3), (5, 5), (3, 20), (5, 72)];
+
+/// Returns a cell that has left the first `vacant_count` of its candidates, and the token of its account.
+fn start_beyond_vacant_slots(host_count: usize, vacant_count: usize) -> (Fixture, Credentials) {
+    let mut fixture = Fixture::with_tenure(ClusterConfig::load_full(), host_count, 10_000.0);
+    let account = sign_up(&mut fixture.cluster, "ada", LAGOS.0, LAGOS.1);
+    let candidates =
+        fixture.cluster.schedule.list_cell_candidates(fixture.cell, fixture.cluster.get_time());
+    fixture.vacate_slots(candidates[..vacant_count].iter().rev().copied());
+    (fixture, account)
+}
+
+#[test]
+fn first_write_of_any_satellite_reaches_a_cell_beyond_vacant_slots() {
+    for (host_count, vacant_count) in VACANT_RUNS {
+        let (mut fixture, account) = start_beyond_vacant_slots(host_count, vacant_count);
+        for caller in
+            (0..1584).step_by(61).map(SatelliteId).filter(|it| !fixture.vacant.contains(it))
+        {
+            let result =
+                send_request(&mut fixture.cluster, caller, Some(account.token), build_post("text"));
+            assert!(
+                result.is_ok(),
+                "beyond {vacant_count} slots, satellite {caller} got {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn distant_post_reaches_a_feed_beyond_vacant_slots_within_ten_seconds() {
+    for (host_count, vacant_count) in VACANT_RUNS {
+        let (mut fixture, reader) = start_beyond_vacant_slots(host_count, vacant_count);
+        let holder = fixture.list_running_voters()[0];
+        let cluster = &mut fixture.cluster;
+        let Ok(Response::Credentials(author)) =
+            send_request(cluster, holder, None, build_sign_up_request("lima", -12.0, -77.0))
+        else {
+            panic!("the author cannot sign up");
+        };
+        let follow =
+            PostRequest::SetFollowing { account_id: author.account_id, is_following: true };
+        send_request(cluster, holder, Some(reader.token), follow).unwrap();
+        run_for(cluster, Duration::from_secs(20));
+        send_request(cluster, holder, Some(author.token), build_post("text")).unwrap();
+        run_for(cluster, Duration::from_secs(9));
+        let load = PostRequest::GetFeed { position: SyncPosition::Newest, limit: 10 };
+        let Ok(Response::Feed(page)) = send_request(cluster, holder, Some(reader.token), load)
+        else {
+            panic!("the feed does not load");
+        };
+        assert_eq!(page.items.decode().unwrap().len(), 1, "beyond {vacant_count} slots");
+    }
+}
+
+#[test]
+fn first_sign_up_creates_a_cell_below_vacant_slots() {
+    for (host_count, vacant_count) in VACANT_RUNS {
+        let mut fixture = Fixture::with_tenure(ClusterConfig::load_full(), host_count, 10_000.0);
+        let cell = Location::new(-12.0, -77.0).unwrap().to_cell();
+        let candidates =
+            fixture.cluster.schedule.list_cell_candidates(cell, fixture.cluster.get_time());
+        fixture.vacate_slots(candidates[..vacant_count].iter().copied());
+        let sign_up = build_sign_up_request("lima", -12.0, -77.0);
+        let result = send_request(&mut fixture.cluster, SatelliteId(800), None, sign_up);
+        assert!(result.is_ok(), "below {vacant_count} slots, the sign-up got {result:?}");
     }
 }
 

@@ -39,6 +39,9 @@ struct ActiveFault {
 struct Conditions {
     valid_until: MonotonicTime,
     routes: Routes,
+    /// The routes that avoid only the cut links, if some router is down. The satellites of a host are scattered
+    /// over the grid, and its failure must not also cut off those that they happen to enclose.
+    enclosed_routes: Option<Routes>,
     /// The outages that `routes` does not avoid yet.
     undetected: Outages,
     /// By [`Direction`].
@@ -158,8 +161,21 @@ impl Links {
             }
         }
         let routes = self.schedule.compute_routes(self.satellite, now.wall, &detected);
+        let mut satellites = self.schedule.get_constellation().list_satellites();
+        let has_enclosed = !detected.dead_satellites.is_empty()
+            && satellites.any(|it| routes.get_delay(it).is_none());
+        detected.dead_satellites.clear();
+        let enclosed_routes =
+            has_enclosed.then(|| self.schedule.compute_routes(self.satellite, now.wall, &detected));
         let throttle_bytes_per_second = throttles.into_iter().min();
-        Conditions { valid_until, routes, undetected, is_cut_off, throttle_bytes_per_second }
+        Conditions {
+            valid_until,
+            routes,
+            enclosed_routes,
+            undetected,
+            is_cut_off,
+            throttle_bytes_per_second,
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -171,7 +187,8 @@ impl Conditions {
     fn get_route_delay(&self, destination: SatelliteId) -> Option<Duration> {
         let is_lost = self.undetected != Outages::default()
             && self.routes.passes_through(destination, &self.undetected);
-        self.routes.get_delay(destination).filter(|_| !is_lost)
+        let find_enclosed_delay = || self.enclosed_routes.as_ref()?.get_delay(destination);
+        self.routes.get_delay(destination).or_else(find_enclosed_delay).filter(|_| !is_lost)
     }
 }
 
@@ -208,6 +225,25 @@ mod tests {
             assert_eq!(compute_delay_ms(&links, 199, Outbound), None);
             assert!(compute_delay_ms(&links, 200, Outbound).unwrap() > 10);
             assert_eq!(compute_delay_ms(&links, 1000, Outbound), Some(6));
+        }
+    }
+
+    #[test]
+    fn satellite_whose_neighbours_are_all_down_stays_reachable_unless_its_links_are_cut() {
+        for enclosed in [0, 2].map(SatelliteId) {
+            let neighbours = ClusterConfig::load_full().constellation.list_neighbours(enclosed);
+            let faults = [
+                neighbours.map(NetworkFault::RouterDown),
+                neighbours.map(|it| NetworkFault::LinkCut(Link::new(enclosed, it))),
+            ];
+            let delays_ms = faults.map(|faults| {
+                let links = create_links(faults[0]);
+                for fault in faults {
+                    links.inject_fault(MonotonicTime(0), fault, Duration::from_secs(1));
+                }
+                compute_delay_ms(&links, 200, Outbound)
+            });
+            assert_eq!(delays_ms, [Some(6), None]);
         }
     }
 

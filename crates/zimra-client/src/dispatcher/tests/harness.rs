@@ -28,6 +28,13 @@ pub(super) struct Harness {
 impl Harness {
     /// Returns a client that has been connected for a second.
     pub(super) fn start(seed: u64) -> Self {
+        let mut harness = Self::create(seed);
+        harness.run_for(1000);
+        harness
+    }
+
+    /// Returns a client that has no connection yet.
+    pub(super) fn create(seed: u64) -> Self {
         let schedule = Arc::new(Schedule::new(ScheduleParameters::default()).unwrap());
         let (location, status) = (Location::LAGOS, SharedStatus::default());
         let tenures: Vec<_> = schedule
@@ -37,15 +44,13 @@ impl Harness {
             .collect();
         let now = Now { monotonic: MonotonicTime(0), wall: tenures[0].start };
         let network = MockNetwork::default();
-        let mut harness = Self {
+        Self {
             tenure: tenures[0],
             next_owner: tenures[1].owner,
             dispatcher: Dispatcher::new(schedule, location, network, status.clone(), seed, now),
             status,
             timeout: now.monotonic,
-        };
-        harness.run_for(1000);
-        harness
+        }
     }
 
     pub(super) fn get_network(&mut self) -> &mut MockNetwork {

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use zimra_orbit::ScheduleParameters;
+use zimra_protocol::api::{AccountRequest, Password};
 use zimra_protocol::{Error, ErrorCode, SatelliteId};
 
 use super::harness::Harness;
@@ -135,4 +137,30 @@ fn first_answer_is_requested_earlier_from_a_satellite_whose_pongs_are_slow() {
     harness.execute_write().0.unwrap();
     let elapsed_ms = harness.get_network().elapsed_times_ms[0];
     assert!(elapsed_ms > 450, "elapsed_ms = {elapsed_ms}");
+}
+
+#[test]
+fn first_request_of_a_new_client_passes_a_vacant_plane_in_time() {
+    let sign_in =
+        AccountRequest::SignIn { handle: "ada".into(), password: Password("a".into()), source: 0 };
+    for (seed, is_sign_in) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut harness = Harness::create(seed);
+        let constellation = ScheduleParameters::default().constellation;
+        let plane = constellation.get_plane(harness.tenure.owner);
+        for satellite in
+            constellation.list_satellites().filter(|it| constellation.get_plane(*it) == plane)
+        {
+            harness.get_network().set_behaviour(satellite, Behaviour::Paused);
+        }
+        let mut reply = if is_sign_in {
+            harness.submit_operation(sign_in.clone().into(), Client::DEFAULT_TIMEOUT)
+        } else {
+            harness.submit_write()
+        };
+        harness.run_for(1500);
+        assert!(
+            reply.try_recv().is_ok_and(|it| it.0.is_ok()),
+            "seed {seed}, sign-in: {is_sign_in}"
+        );
+    }
 }

@@ -38,6 +38,7 @@ use zimra_protocol::{
 use self::budget::ResendBudget;
 use self::channels::Channels;
 use self::router::{Guesses, Router};
+use self::search::SearchRounds;
 use crate::rpc::wire::{
     Answer, Attempts, CallTraits, Caller, Holder, PeerMessage, Reply, Resolution, Route, Target,
 };
@@ -130,6 +131,7 @@ pub(crate) struct Calls<T> {
     /// By host index, when one of its satellites last answered a call that was sent to no other.
     host_answer_times: FxHashMap<usize, MonotonicTime>,
     channels: Channels,
+    search_rounds: SearchRounds,
     results: Vec<(T, Result<Reply, Error>)>,
     pub(crate) statistics: Statistics,
 }
@@ -156,6 +158,7 @@ impl<T> Calls<T> {
             elections: FxHashMap::default(),
             host_answer_times: FxHashMap::default(),
             channels: Channels::default(),
+            search_rounds: SearchRounds::default(),
             results: Vec::new(),
             statistics: Statistics::default(),
         }
@@ -362,6 +365,7 @@ impl<T> Calls<T> {
     /// Sends the attempts that are due, and ends the calls whose deadlines have passed.
     pub(crate) fn advance(&mut self, context: &impl Context) {
         self.follow_elections(context);
+        self.continue_searches(context);
         let now = context.get_time().monotonic;
         while let Some(&(_, id)) = self.timers.first().filter(|(time, _)| *time <= now)
             && let Some(mut call) = self.remove_call(id)
@@ -406,7 +410,8 @@ impl<T> Calls<T> {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.timers.first().map(|(time, _)| *time)
+        let call_timeout = self.timers.first().map(|(time, _)| *time);
+        call_timeout.into_iter().chain(self.search_rounds.poll_timeout()).min()
     }
 
     fn insert_call(&mut self, id: u64, mut call: Box<Call<T>>) {
@@ -540,18 +545,12 @@ impl<T> Calls<T> {
         }
     }
 
-    /// Sends a round of queries for the voters of `target`, if the guesses of `call` make one due.
+    /// Searches for the voters of `target`, if the guesses of `call` make that due.
     fn search_for_voters(&mut self, context: &impl Context, call: &Call<T>, target: Target) {
-        let now = context.get_time();
-        let has_failed = call.failure_count > 0;
-        let satellites = self.router.start_search(
-            now,
-            target,
-            &call.guesses,
-            has_failed,
-            self.budget.work_share,
-        );
-        self.send_queries(context, target, &satellites);
+        let now = context.get_time().monotonic;
+        if self.router.is_search_due(now, target, &call.guesses, call.failure_count > 0) {
+            self.run_search(context, target);
+        }
     }
 
     fn send_attempt(

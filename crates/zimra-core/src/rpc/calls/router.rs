@@ -13,7 +13,8 @@ use zimra_orbit::Schedule;
 use zimra_protocol::admin::KnownVoters;
 use zimra_protocol::timing::{FAILOVER_TIMEOUT, USUAL_FAILOVER_DURATION};
 use zimra_protocol::{
-    LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp, WorkerAddress, WorkerLayout,
+    CellId, LeaseNumber, MonotonicTime, Now, SatelliteId, SlotTable, Timestamp, WorkerAddress,
+    WorkerLayout,
 };
 
 use super::search::{Search, compute_round_interval};
@@ -144,8 +145,7 @@ impl Router {
                 (entry.last_holder, entry.search) = (expired.last_holder, expired.search);
             }
         }
-        // The entry, or the report of a search, is from before the loss of a plane. Notices go to the
-        // first guess only, and would reach no satellite until the end of the tenure.
+        // The entry, or the report of a search, is from before the loss of a plane.
         if matches!(target, Target::Cell(_))
             && entry.candidates.iter().take(VOTER_COUNT).all(|it| self.peers.slots.is_retired(*it))
         {
@@ -213,32 +213,54 @@ impl Router {
         }
     }
 
-    /// Returns the satellites to query for the voters of `target`, besides the last of a call's `guesses`.
+    /// Returns whether the `guesses` of a call make a search for the voters of `target` due.
     ///
     /// Nothing predicts the moves of a directory shard, so one failure suffices. A cell's call waits
     /// out a failover, which would otherwise make all its callers search, unless a whole pass of its
-    /// guesses fails first. A search then continues with every call until it has found a holder.
-    pub(crate) fn start_search(
-        &mut self,
-        now: Now,
+    /// guesses fails first, or the next owner is silent too. A search then continues with every call
+    /// until it has found a holder.
+    pub(super) fn is_search_due(
+        &self,
+        now: MonotonicTime,
         target: Target,
         guesses: &Guesses,
         has_failed: bool,
+    ) -> bool {
+        let Some(entry) = self.entries.get(&target) else { return false };
+        match (&entry.search, target) {
+            (Some(_), _) => has_failed || !self.has_responsive_holder(now, entry),
+            (None, Target::Directory(_)) => has_failed,
+            (None, Target::Cell(_)) => {
+                let is_silent = |it: &SatelliteId| self.peers.is_silent(now, *it, SILENCE_DURATION);
+                guesses.count > GUESS_ORDER.len()
+                    || (guesses.count > 2 && now >= guesses.started_at + USUAL_FAILOVER_DURATION)
+                    || (!self.has_responsive_holder(now, entry)
+                        && !self.peers.is_responsive(now, entry.candidates[0])
+                        && entry.candidates.iter().take(2).all(is_silent))
+            }
+        }
+    }
+
+    fn has_responsive_holder(&self, now: MonotonicTime, entry: &Entry) -> bool {
+        entry.last_holder.is_some_and(|holder| self.peers.is_responsive(now, holder.satellite))
+    }
+
+    /// Returns whether the search for `target` has found no holder, and can go further.
+    pub(super) fn is_search_unfinished(&self, now: MonotonicTime, target: Target) -> bool {
+        self.entries.get(&target).is_some_and(|entry| {
+            !self.has_responsive_holder(now, entry)
+                && entry.search.as_ref().is_some_and(|search| search.is_unfinished(&self.peers))
+        })
+    }
+
+    /// Returns the satellites of the next round of the search for `target`, if it is time for one.
+    pub(super) fn start_search(
+        &mut self,
+        now: Now,
+        target: Target,
         work_share: f32,
     ) -> Vec<SatelliteId> {
         let Some(entry) = self.entries.get_mut(&target) else { return Vec::new() };
-        let is_due = match (&entry.search, target) {
-            (Some(_), _) => has_failed || entry.last_holder.is_none(),
-            (None, Target::Directory(_)) => has_failed,
-            (None, Target::Cell(_)) => {
-                guesses.count > GUESS_ORDER.len()
-                    || (guesses.count > 2
-                        && now.monotonic >= guesses.started_at + USUAL_FAILOVER_DURATION)
-            }
-        };
-        if !is_due {
-            return Vec::new();
-        }
         let (search, voters) = (entry.search.get_or_insert_default(), &entry.candidates);
         let voters = &voters[..voters.len().min(VOTER_COUNT)];
         search.start_round(&self.schedule, &self.peers, now, target, voters, work_share)
@@ -256,6 +278,16 @@ impl Router {
         let Some(entry) = entry else { return Vec::new() };
         entry.next_holder_query_at = now + compute_round_interval(work_share);
         entry.candidates.iter().copied().filter(|it| *it != silent_holder).collect()
+    }
+
+    /// Directs the guesses for the new `cell` to the first satellites that have accepted replicas since
+    /// `start`. Returns whether there are any.
+    pub(super) fn select_creators(&mut self, now: Now, cell: CellId, start: MonotonicTime) -> bool {
+        let candidates = self.schedule.list_cell_candidates(cell, now.wall).into_iter();
+        let creators = candidates.filter(|it| self.peers.has_accepted_since(*it, start));
+        let creators = SmallVec::from_iter(creators.take(VOTER_COUNT));
+        let entry = self.entries.get_mut(&Target::Cell(cell)).filter(|_| !creators.is_empty());
+        entry.map(|entry| entry.candidates = creators).is_some()
     }
 
     /// Directs the guesses for `target` to `voters`, if they are the newest result of its search.
@@ -355,12 +387,12 @@ mod tests {
     #[test]
     fn search_asks_only_the_voters_while_most_of_them_report_or_the_machine_is_saturated() {
         let (mut router, _, tenures) = create_router();
-        let (target, guesses) = (Target::Directory(0), Guesses::default());
+        let target = Target::Directory(0);
         let voters = router.list_directory_voters(0);
         let count_queries = |router: &mut Router, time_s, work_share| {
             let now = create_time(tenures[0].start + Duration::from_secs(time_s));
             router.guess_holder(now, target, 0);
-            router.start_search(now, target, &guesses, true, work_share).len()
+            router.start_search(now, target, work_share).len()
         };
         assert_eq!(count_queries(&mut router, 0, 1.0), 3);
         for &from in &voters[..2] {

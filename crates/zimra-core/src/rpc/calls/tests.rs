@@ -148,7 +148,7 @@ impl Fixture {
     }
 
     fn run_to_end(&mut self) {
-        while self.calls.poll_timeout().is_some() {
+        while !self.calls.calls.is_empty() {
             self.run_to_timeout();
         }
     }
@@ -486,6 +486,8 @@ fn misrouted_call_that_is_as_short_as_a_failover_ends_with_a_search() {
             handler_time: Duration::ZERO,
             was_interrupted: false,
         };
+        // The next owner runs, so only a failover is likely.
+        fixture.calls.router.peers.record_frame(START.monotonic, fixture.voters[1]);
         fixture.calls.start_call(&fixture.context, request, ());
         if is_misrouted {
             fixture.answer_attempts(&[0], Err(ErrorCode::NotHolder));
@@ -519,4 +521,21 @@ fn pong_of_one_worker_shows_no_loss_on_another() {
     let sent_at = now - ATTEMPT_MARGIN;
     let losses = workers.map(|to| channels.has_received_after(to, Priority::Interactive, sent_at));
     assert_eq!(losses, [true, false]);
+}
+
+#[test]
+fn search_outlasts_its_call_but_ends_by_itself() {
+    let mut fixture = Fixture::new(Location::LAGOS);
+    let id = fixture.start_call(true);
+    fixture.run_to_timeout();
+    assert_eq!(fixture.context.query_count.get(), fixture.voters.len());
+    fixture.calls.cancel_call(id);
+    fixture.run_to_timeout();
+    assert!(fixture.context.query_count.get() > 72, "the second round must span a plane");
+    for _ in 0..10 {
+        if let Some(time) = fixture.calls.poll_timeout() {
+            fixture.run_until(time);
+        }
+    }
+    assert_eq!(fixture.calls.poll_timeout(), None);
 }

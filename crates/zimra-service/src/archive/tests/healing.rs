@@ -202,6 +202,29 @@ fn retired_holder_is_replaced_without_a_timeout() {
 }
 
 #[test]
+fn first_file_of_a_partition_does_not_wait_for_lost_holders() {
+    for (lost_count, is_retired, has_stalled_batch) in
+        [(2, true, false), (2, false, false), (3, false, false), (2, false, true)]
+    {
+        let cluster = create_cluster_on_hosts(5);
+        let chat = Chat::new(&cluster);
+        chat.start_monitors();
+        let lost = &chat.holders[..lost_count];
+        chat.destroy_satellites(lost);
+        lost.iter().filter(|_| is_retired).for_each(|&it| cluster.retire_satellite(it));
+        if has_stalled_batch {
+            chat.send_request(&chat.build_send(&"x".repeat(5000))).unwrap();
+            cluster.advance_time(Duration::from_secs(10));
+            assert!(chat.get_partition().sealed_batch.is_some());
+        }
+        let (media_id, content) = chat.upload_file(1);
+        assert_eq!(chat.user.read_file(media_id), Ok(content));
+        cluster.advance_time(Duration::from_secs(30));
+        chat.assert_healed(3);
+    }
+}
+
+#[test]
 fn short_outages_replace_no_holder() {
     let cluster = create_cluster();
     let chat = start_chat(&cluster, &["first"]);

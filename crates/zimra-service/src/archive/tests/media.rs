@@ -67,6 +67,8 @@ fn upload_whose_parts_reach_different_pairs_of_holders_completes_and_gets_three_
 fn single_copy_is_not_acknowledged() {
     let cluster = create_slow_cluster();
     let chat = Chat::new(&cluster);
+    // An empty partition would replace its silent holders.
+    chat.upload_file(0);
     chat.set_reachable_holders(&[0]);
     let request = build_upload(MediaPurpose::Post, &generate_content(1, 10), true);
     assert_eq!(chat.user.execute_upload(request), Err(ErrorCode::OutcomeUnknown));
