@@ -1,10 +1,10 @@
 # Lost frames left a follower a commit behind, and a former standby with its copy
 
-H14. Found by the simulator, in seed 32216 and in one run of `--turnover`. Neither run was repeated; the causes were found by reading.
+H14. Found by the simulator, in seed 32216 and in one run of `--turnover`. Neither run was repeated; the causes were found by reading, and reproduced by directed tests.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A follower of an idle group stayed one commit behind | The holder took an acknowledgement for that of its newest retransmission, and so believed that the commit index in it had arrived. It then sent no notice, which is why repeating notices had not helped. | An acknowledgement proves only the commit index of the first transmission. |
+| A follower of an idle group stayed one commit behind | The holder took an acknowledgement for that of its newest retransmission, and so believed that the commit index in it had arrived. It then sent no notice, which would explain why repeating notices had not helped. | An acknowledgement proves only the commit index of the first transmission. |
 | A former standby kept its copy for over 30 s | Its queries backed off to 30 s, although silence may be a lost frame or a replacement that is not current yet. | It asks at every batch interval. |
 
 **Cost.** The standby of an unavailable cell sends 12 queries every 3 s instead of every 30 s.

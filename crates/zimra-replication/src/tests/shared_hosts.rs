@@ -33,10 +33,13 @@ fn last_voter_of_a_second_host_stays_while_that_host_answers() {
 fn no_step_between_placements_on_two_hosts_leaves_all_voters_on_one() {
     let mut cluster = start_on_two_of_three_hosts();
     // The new replica on the holder's host catches up first, while the voter on the other lags.
-    [2, 3].into_iter().for_each(|node| cluster.nodes[node].disk.latency = from_ms(300));
+    [2, 3]
+        .into_iter()
+        .for_each(|node| cluster.nodes[node].paused_until = cluster.now + from_ms(600));
+    cluster.run_for(from_ms(300));
     cluster.set_placement(build_placement(0, [0, 4, 3], &[]));
-    for _ in 0..300 {
-        cluster.run_under_load(from_ms(10), from_ms(10), 0);
+    for _ in 0..1000 {
+        cluster.run_for(from_ms(1));
         let voters = cluster.get_status(0).unwrap().voters;
         assert!(voters.iter().any(|it| cluster.hosts[usize::from(it.0)] != 0), "{voters:?}");
     }

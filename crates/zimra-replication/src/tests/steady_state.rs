@@ -5,6 +5,7 @@ use rand::Rng;
 use zimra_protocol::SatelliteId;
 
 use super::harness::{Cluster, GROUP, build_placement, from_ms};
+use crate::message::GroupMessage;
 use crate::{Config, ProposeError, Role};
 
 #[test]
@@ -220,21 +221,18 @@ fn frame_with_a_command_that_does_not_decode_is_refused() {
     cluster.heal_and_check().unwrap();
 }
 
-/// The follower's sync outlasts the commit, and the retransmissions that carry the commit index are lost.
+/// The first transmission is overtaken by a probe, and the later ones, which carry the commit index, are lost.
 #[test]
 fn late_acknowledgement_of_a_first_transmission_does_not_hide_a_lost_commit_index() {
-    for seed in 0..200 {
-        let mut cluster = Cluster::start_with(3, Config::default(), seed);
-        cluster.nodes[2].disk.latency = from_ms(150);
-        cluster.loss_probability = 0.3;
-        for _ in 0..5 {
-            cluster.propose_everywhere(0);
-            cluster.run_for(from_ms(60));
-        }
-        cluster.run_for(from_ms(1000));
-        cluster.loss_probability = 0.0;
-        cluster.run_for(from_ms(5000));
-        let indexes = [0, 1, 2].map(|node| cluster.get_status(node).unwrap().commit_index);
-        assert_eq!(indexes, [indexes[0]; 3], "seed {seed}");
-    }
+    let mut cluster = Cluster::start_with(3, Config { hedge_delay: None, ..Config::default() }, 1);
+    cluster.intercept = |frame| {
+        frame.to == 2
+            && frame.contains(|it| matches!(it, GroupMessage::Append(it) if !it.entries.is_empty()))
+    };
+    cluster.write(0, 0);
+    cluster.wait_until(from_ms(1000), |it| it.intercepted.len() > 1);
+    cluster.intercepted.truncate(1);
+    cluster.deliver_intercepted();
+    cluster.run_for(from_ms(5000));
+    assert_eq!(cluster.count_commands(2), cluster.count_commands(0));
 }
