@@ -9,6 +9,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A message to a deleted account got 201](deleted-peer-accepted-a-message.md)
 - [A deposed holder pushed to a revoked session](deposed-holder-pushed-to-a-revoked-session.md)
 - [An evicted row repeated its events, and kept a deleted account's text](evicted-row-repeated-its-events.md)
+- [An export had no current session](export-had-no-current-session.md)
 - [A failed sign-up left a password hash for good](failed-sign-up-kept-its-hash.md)
 - [A forwarded address with a port was ignored](forwarded-address-with-a-port.md)
 - [A suspended member was a group's only admin, and titles bypassed a block](group-without-an-active-admin.md)
@@ -109,6 +110,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Conversations and groups
 
+- [A stranger's addition of a former member was active](addition-of-a-former-member-was-active.md)
 - [A stranger's blocks kept a list by `since` from ending](block-toggles-prolonged-since.md)
 - [A holder's fast clock hid a mute](fast-clock-hid-a-mute.md)
 - [An unacknowledged message counted as unread for its sender](own-message-was-unread.md)
@@ -118,6 +120,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A member who was added again saw a replaced text](rejoined-member-missed-annotations.md)
 - [A list showed the original text after the takedown of an edit](list-lost-the-previous-edit.md)
 - [A stream delivered a text whose tombstone a read had shown](read-overtook-a-deletion-notice.md)
+- [A rename to a withheld title was dropped](rename-to-a-withheld-title.md)
 - [A send with `read_sequence` made the conversation list unavailable](send-required-a-recount.md)
 - [An admin's deletion stayed in its own `unread_count`](own-deletion-stayed-unread.md)
 - [An evicted row kept its withheld messages after the block](evicted-row-stayed-withheld.md)
@@ -164,14 +167,17 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Event streams
 
+- [An acceptance by a read or a send had no event](acceptance-had-no-event.md)
 - [A burst of changes to large groups delayed events by over 10 s](burst-of-group-changes-delays-events.md)
 - [One busy far conversation delayed a whole event stream](busy-conversation-delayed-a-stream.md)
 - [Deletions held back a stream that was catching up](deletions-starve-a-stream.md)
+- [The erasure of an annotation from an absence had no event](erasure-from-an-absence-had-no-event.md)
 - [Event streams left no room for a request on an HTTP/2 connection](event-streams-filled-an-http2-connection.md)
 - [A group's events disconnected a whole terminal](events-overflowed-the-connection.md)
 - [A half-closed request after an event stream was not answered](half-closed-request-after-a-stream.md)
 - [An idle stream stayed on a paused satellite](idle-stream-on-a-paused-satellite.md)
 - [Streams that moved were refused at the account's limit](moving-streams-were-refused.md)
+- [A push ignored what another holder knew](push-ignored-a-later-holder.md)
 - [`since` and events omitted changes](since-omitted-changes.md)
 - [A stream whose first batch took over 1 s never opened](slow-stream-never-opened.md)
 - [A stream delivered a text that its account had seen deleted](stream-delivered-a-deleted-text.md)
@@ -462,6 +468,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 ## Upgrades
 
 - [A backup during an upgrade needed the new release](backup-needed-the-new-release.md)
+- [A host on an empty disk refused `worker_table`](empty-disk-refused-the-worker-table.md)
+- [The finalization expired cursors of exports and likes](finalization-expired-cursors.md)
+- [The finalization revived ended mutes on earlier terminals](finalization-revived-ended-mutes.md)
 - [A password of 0.3.0 in a mixed Unicode form matched only as typed](mixed-form-password.md)
 - [A follow from before 0.5.0 has no start](old-follow-has-no-start.md)
 - [The repeat of an old read position stayed refused after a suspension](old-read-position-refused-after-a-suspension.md)

@@ -12,7 +12,7 @@ record-10. Found by a model tester that checked its record of requests against t
 
 A second reader found that this reached the terminals of 0.6.0 during their upgrade, so it now starts at `upgrade finalize`.
 
-**Cost.** After that, a terminal or Rust client of 0.6.0 shows an ended mute, with its past time. A push still depends on the holder's clock, and the field on the terminal's.
+**Cost.** After that, a terminal or Rust client of 0.6.0 showed an ended mute, [until a later fix](finalization-revived-ended-mutes.md). A push still depends on the holder's clock, and the field on the terminal's.
 
 **Tests.** `clock_that_is_ahead_ends_no_mute` now also reads under the wrong clock, and `mute_is_present_only_until_its_end` covers the terminal.
 `ended_mute_is_omitted_until_the_finalization_of_an_upgrade` fails without the gate.

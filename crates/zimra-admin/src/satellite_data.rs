@@ -21,6 +21,7 @@ use crate::{Cluster, Launcher};
 
 const RECORD_FILE_NAME: &str = "fixed-keys.json";
 const PRELOAD_MARKER_FILE_NAME: &str = "incomplete-preload";
+const UNKNOWN_RELEASE_MARKER_FILE_NAME: &str = "unknown-release";
 const CHECKSUM_KEY: &str = "checksum";
 const ID_KEY_HASH_KEY: &str = "id_key_hash";
 const RESTORE_GENERATION_KEY: &str = "restore_generation";
@@ -138,6 +139,22 @@ impl Cluster {
         }
         zimra_storage::create_directory_with_mode(&directory, 0o777)?;
         write_atomically(&path, &current.to_json())
+    }
+
+    /// Fails if a key needs a later release than the data of the host with index `host` shows to be finalized.
+    /// An empty disk shows none, also after its first start, until a peer has told it.
+    pub fn check_finalized(&self, host: usize) -> Result<()> {
+        let directory = self.directory.get_satellites_directory();
+        let marker_path = directory.join(UNKNOWN_RELEASE_MARKER_FILE_NAME);
+        match self.config.check_finalized(&self.load_slots()?) {
+            Ok(()) => Ok(()),
+            // Another satellite of the host creates the marker before its directory.
+            Err(_) if !self.has_host_data(host) => File::create(&marker_path)
+                .and_then(|_| File::open(&directory)?.sync_all())
+                .with_context(|| format!("cannot create {}", marker_path.display())),
+            Err(_) if marker_path.exists() => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Keeps the satellites of this data directory from starting until the result is dropped.

@@ -31,7 +31,6 @@ impl StoredSlots {
         let mut table = load_slots(&data_directory.get_slots_directory())?;
         table.merge_table(&cluster.build_slot_table(schedule));
         table.check_release().map_err(Error::msg)?;
-        cluster.check_finalized(&table)?;
         directory.raise_format(table.get_release())?;
         let host_generation = cluster.get_host_generation(schedule.get_host(id));
         let generation = directory.read_generation()?;

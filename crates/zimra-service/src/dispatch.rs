@@ -308,6 +308,7 @@ impl Service {
         publishing::handle_lease_released(self, cell);
         outbox::handle_lease_released(self, cell);
         archive::handle_lease_released(self, cell);
+        push::handle_lease_released(self, cell);
     }
 
     /// Prepares for handing `cell` to `successor` at the time `at`.

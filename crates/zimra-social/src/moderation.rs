@@ -73,12 +73,18 @@ pub struct LogAct {
     pub now: Timestamp,
 }
 
+/// Precedes the change to [`crate::Rules::V0_7`] in the restored cluster with this generation, whose
+/// exports have issued plain cursors until then. They stay valid until the next restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepPlainCursors(pub u64);
+
 define_requests! {
     Moderation: Command -> Outcome {
         LogAct -> (),
         FileReport -> (),
         ResolveReport -> (),
         CloseAccount -> (),
+        KeepPlainCursors -> (),
     }
 }
 
@@ -109,6 +115,10 @@ pub(crate) fn apply_command(
         Command::LogAct(command) => {
             log_act(state, &command);
             Ok(Outcome::LogAct(()))
+        }
+        Command::KeepPlainCursors(KeepPlainCursors(generation)) => {
+            state.plain_cursor_generation = Some(generation);
+            Ok(Outcome::KeepPlainCursors(()))
         }
     }
 }

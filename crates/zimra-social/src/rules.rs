@@ -88,6 +88,7 @@ fn migrate_to_v0_6(state: &mut CellState, effects: &mut Effects) {
 
 fn migrate_to_v0_7(state: &mut CellState, effects: &mut Effects) {
     state.accounts.convert_to_verifiers();
+    state.earlier_recovery_count = Some(state.streams.gaps.count_recoveries()).filter(|&it| it > 0);
     if state.get_account_count() == 0 {
         state.streams.has_all_read_sequences = Some(true);
     } else {

@@ -93,6 +93,10 @@ pub struct CellState {
     pub discard_counts: Table<zimra_protocol::MediaName, u32>,
     /// By the index of a deleted account, the retracted removals whose earlier additions are not retracted yet.
     pub unmatched_removals: Table<(u32, Option<engagement::CountKey>), u32>,
+    /// The forced recoveries before [`crate::Rules::V0_7`], if any. No cursor of likes counts them.
+    pub earlier_recovery_count: Option<u8>,
+    /// The result of a [`crate::moderation::KeepPlainCursors`].
+    pub plain_cursor_generation: Option<u64>,
 }
 
 // Sections are numbered in this order, so a new one must come last.
@@ -195,6 +199,8 @@ checkpoint_fields!(CellState {
     discard_counts,
     unmatched_removals,
     shown_counts.lower_bounds,
+    earlier_recovery_count,
+    plain_cursor_generation,
 });
 
 impl CellState {
@@ -235,6 +241,8 @@ impl CellState {
             open_expiry_ranges: Table::default(),
             omitted_notifications: Table::default(),
             unmatched_removals: Table::default(),
+            earlier_recovery_count: None,
+            plain_cursor_generation: None,
         }
     }
 

@@ -44,6 +44,7 @@ impl Arguments {
             cluster.check_satellite_data(host)?;
             runtime.block_on(cluster.check_restore(host))?;
             runtime.block_on(cluster.refresh_slots())?;
+            cluster.check_finalized(host)?;
         }
         cluster.wait_for_satellite_data()?;
         crate::huge_pages::start_thread()?;

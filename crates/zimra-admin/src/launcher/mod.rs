@@ -57,7 +57,7 @@ impl Launcher {
         preflight::check_ports(cluster, host)?;
         let slots = cluster.load_slots()?;
         slots.check_release().map_err(anyhow::Error::msg)?;
-        cluster.config.check_finalized(&slots)?;
+        cluster.check_finalized(host)?;
         let (stop_sender, stop) = oneshot::channel();
         let supervision =
             supervise_host(cluster.clone(), host, executable.to_owned(), slots, socket, stop);

@@ -6,6 +6,7 @@
 mod account;
 mod content;
 mod conversation;
+mod earlier_clients;
 mod engagement;
 mod export;
 mod frame;

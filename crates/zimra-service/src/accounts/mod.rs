@@ -164,7 +164,8 @@ pub(crate) async fn handle_request(
             .await
         }
         &AccountRequest::Export { cursor } => {
-            crate::moderation::export_page(service, admit_session()?.account, cursor)
+            let session = admit_session()?;
+            crate::moderation::export_page(service, session.account, Some(session.number), cursor)
                 .await
                 .map(Response::Export)
         }

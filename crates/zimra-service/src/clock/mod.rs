@@ -79,6 +79,7 @@ pub(crate) fn raise_all_rules(service: &Service) {
 /// Proposes the current rules, which also start the clock. The next tick repeats a proposal that fails.
 fn raise_rules(service: &Service, cell: CellId, clock: CellClock) {
     if let Some(command) = find_rules_change(service, clock) {
+        crate::moderation::keep_plain_cursors(service, cell);
         drop(service.propose_in_background(cell, command));
     }
 }
@@ -93,6 +94,7 @@ fn find_rules_change(service: &Service, clock: CellClock) -> Option<SetRules> {
 pub(crate) async fn commit_current_rules(service: &Service, cell: CellId) -> Result<(), Error> {
     let clock = service.host.read_cell(cell)?.clock;
     if let Some(command) = find_rules_change(service, clock) {
+        crate::moderation::keep_plain_cursors(service, cell);
         Box::pin(service.propose_command(cell, command)).await?;
     }
     Ok(())

@@ -265,8 +265,8 @@ fn find_read_state(
     Ok(read_state.unwrap_or_default())
 }
 
-/// Returns a function from a row of the account `index` to its status. Clients of release 6 take any
-/// `muted_until` for a current mute, so an ended one is omitted until the upgrade is finalized.
+/// Returns a function from a row of the account `index` to its status. An access satellite of release 6
+/// passes an ended mute on to the clients that misread it, so that is omitted until the upgrade is finalized.
 pub(super) fn build_gated_status_finder(
     service: &Service,
     state: &zimra_social::CellState,

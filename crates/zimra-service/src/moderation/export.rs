@@ -29,19 +29,21 @@ pub(super) async fn export_account(
     cell: CellId,
     &ExportAccount(index, cursor): &ExportAccount,
 ) -> Result<Box<ExportPage>, Error> {
-    export_page(service, AccountKey { cell, index }, cursor).await
+    export_page(service, AccountKey { cell, index }, None, cursor).await
 }
 
+/// An operator has no `session_number`.
 pub(crate) async fn export_page(
     service: &Service,
     account: AccountKey,
+    session_number: Option<u32>,
     cursor: Option<ExportCursor>,
 ) -> Result<Box<ExportPage>, Error> {
     let mut page = Box::<ExportPage>::default();
     let build_query = |cursor| PageQuery { cursor, limit: EXPORT_PAGE_ITEMS };
     let next_cursor = match cursor.map(|it| decrypt_cursor(service, account, it)).transpose()? {
         None => {
-            let stored = read_account(service, account.cell, account.index)?;
+            let stored = read_account(service, account, session_number)?;
             page.account = Some(*stored.ok_or_else(create_not_found_error)?);
             Some(ExportCursor::Following(None))
         }
@@ -91,11 +93,11 @@ pub(crate) async fn export_page(
 
 pub(super) fn read_account(
     service: &Service,
-    cell: CellId,
-    index: u32,
+    key @ AccountKey { cell, index }: AccountKey,
+    session_number: Option<u32>,
 ) -> Result<Option<Box<ExportedAccount>>, Error> {
-    let (state, cipher, key) =
-        (service.host.read_cell(cell)?, &service.shared.cipher, AccountKey { cell, index });
+    let (state, cipher) = (service.host.read_cell(cell)?, &service.shared.cipher);
+    let caller = SessionKey { account: key, number: session_number.unwrap_or(u32::MAX) };
     let Ok(account) = state.accounts.require_account(index) else { return Ok(None) };
     let (handle, display_name) = (account.handle.to_string(), account.get_display_name().into());
     Ok(Some(Box::new(ExportedAccount {
@@ -104,7 +106,7 @@ pub(super) fn read_account(
         created_at: account.created_at,
         avatar: state.media.find_avatar(index).map(|it| cipher.encrypt_media(it)),
         settings: accounts::build_settings(&state, index),
-        sessions: accounts::list_sessions(service, SessionKey { account: key, number: u32::MAX })?,
+        sessions: accounts::list_sessions(service, caller)?,
     })))
 }
 

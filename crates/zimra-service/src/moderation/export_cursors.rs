@@ -4,7 +4,9 @@
 //! and sends them as [`ExportCursor::Following`], because terminals of 0.6.0 decode no new variant.
 
 use zimra_protocol::api::ExportCursor;
-use zimra_protocol::{AccountKey, CursorKind, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, CursorKind, Error, ErrorCode};
+use zimra_social::Rules;
+use zimra_social::moderation::KeepPlainCursors;
 
 use crate::Service;
 
@@ -31,7 +33,8 @@ pub(super) fn decrypt_cursor(
     account: AccountKey,
     cursor: ExportCursor,
 ) -> Result<ExportCursor, Error> {
-    if find_position(service, cursor).is_some() {
+    if find_position(service, cursor).is_some() && !has_issued_plain_cursors(service, account.cell)?
+    {
         return Err(create_cursor_error(service));
     }
     let ExportCursor::Following(Some(content)) = cursor else { return Ok(cursor) };
@@ -45,6 +48,24 @@ pub(super) fn decrypt_cursor(
             LIST_STARTS.get(index as usize).copied().ok_or_else(|| create_cursor_error(service))
         }
     }
+}
+
+/// Precedes the proposal that raises the rules of `cell`, whose running exports may have plain cursors.
+pub(crate) fn keep_plain_cursors(service: &Service, cell: CellId) {
+    let generation = service.cluster.restore_generation;
+    let has_earlier_accounts = service.host.peek_cell(cell).is_some_and(|state| {
+        state.clock.get_rules() < Rules::V0_7 && state.get_account_count() > 0
+    });
+    if generation != 0 && has_earlier_accounts && service.get_cluster_rules() >= Rules::V0_7 {
+        drop(service.propose_in_background(cell, KeepPlainCursors(generation)));
+    }
+}
+
+/// Returns whether `cell` has had the rules of release 6 since the last restore.
+fn has_issued_plain_cursors(service: &Service, cell: CellId) -> Result<bool, Error> {
+    let state = service.host.read_cell(cell)?;
+    Ok(state.clock.get_rules() < Rules::V0_7
+        || state.plain_cursor_generation == Some(service.cluster.restore_generation))
 }
 
 /// Returns the error for a cursor that this restore generation has not issued.

@@ -18,13 +18,14 @@ use zimra_protocol::limits::MAX_PAGE_ITEMS;
 use zimra_protocol::moderation::{
     Act, ActKind, LoggedAct, ModerationRequest, ModerationResponse, OpenReport, Target,
 };
-use zimra_protocol::{CellId, Error, IdempotencyKey, codec};
+use zimra_protocol::{AccountKey, CellId, Error, IdempotencyKey, codec};
 use zimra_social::media::DeleteMedia;
 use zimra_social::moderation::{CloseAccount, LogAct, ResolveReport, TargetKey};
 use zimra_social::streams::StreamKey;
 
 pub(crate) use export::export_page;
 use export::{ExportAccount, ReadAccount};
+pub(crate) use export_cursors::keep_plain_cursors;
 pub(crate) use reports::ReportWrite;
 use reports::{ReadPostEvidence, ReadReports};
 use targets::{encrypt_target, resolve_target};
@@ -49,7 +50,7 @@ define_cell_calls! {
         ReadReports -> Vec<OpenReport> = reports::read_reports(service, cell, call.0).await,
         ResolveReport -> () = reports::resolve_report(service, cell, call).await,
         ReadPostEvidence -> Option<reports::Evidence> = reports::read_post(service, call.0).await,
-        ReadAccount -> Option<Box<ExportedAccount>> = export::read_account(service, cell, call.0),
+        ReadAccount -> Option<Box<ExportedAccount>> = export::read_account(service, AccountKey { cell, index: call.0 }, None),
         ExportAccount -> Box<ExportPage> = export::export_account(service, cell, call).await,
         CloseAccount -> () = accounts::close_account(service, cell, call).await,
         TakeDownPost -> () = crate::publishing::take_down_post(service, call).await,

@@ -152,6 +152,8 @@ fn export_has_each_own_post_and_message_once_and_no_text_of_others() {
     assert!(contents.eq(texts.into_iter().map(MessageContent::Text)));
     assert_eq!(pages.iter().filter(|it| it.conversation.is_some()).count(), 2);
     assert_eq!(pages[1].following[0].account_id, other.id);
+    let sessions = pages[0].account.as_ref().unwrap().sessions.clone();
+    assert_eq!(user.execute(AccountRequest::ListSessions), Ok(Response::Sessions(sessions)));
     assert!(!format!("{pages:?}").contains("foreign"));
 }
 
@@ -236,4 +238,23 @@ fn every_export_cursor_expires_in_a_restore() {
         assert_eq!(pages.last().unwrap().messages.len(), 1);
         earlier_cursors.extend(pages.iter().filter_map(|it| it.next_cursor));
     }
+}
+
+#[test]
+fn export_cursors_outlast_the_finalization_of_an_upgrade_until_the_next_restore() {
+    let cluster = TestCluster::with_config(|it| it.restore_generation = 1);
+    cluster.set_release(6);
+    let [user, _] = create_users(&cluster);
+    let cursors = Vec::from_iter(export_pages(user).iter().filter_map(|it| it.next_cursor));
+    cluster.set_release(7);
+    for _ in 0..2 {
+        for &cursor in &cursors {
+            user.execute(AccountRequest::Export { cursor: Some(cursor) }).unwrap();
+        }
+        cluster.move_lease(user.key.cell);
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    cluster.restart_with_config(user.key.cell, |it| it.restore_generation = 2);
+    let result = user.execute(AccountRequest::Export { cursor: Some(cursors[0]) });
+    assert_eq!(result.err(), Some(ErrorCode::CursorExpired));
 }

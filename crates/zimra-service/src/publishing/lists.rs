@@ -122,7 +122,9 @@ pub(super) async fn read_newest_records(
         let state = service.host.read_cell(owner.cell)?;
         // A forced recovery skips no numbers of likes, so it ends their cursors.
         let is_renumbered = kind == CursorKind::Likes && state.clock.get_rules() >= Rules::V0_7;
-        let recovery_count = if is_renumbered { state.streams.gaps.count_recoveries() } else { 0 };
+        let earlier_count = state.earlier_recovery_count.unwrap_or(0);
+        let recovery_count =
+            if is_renumbered { state.streams.gaps.count_recoveries() - earlier_count } else { 0 };
         let recovery_bits = u64::from(recovery_count) << CURSOR_SEQUENCE_BITS;
         let start = position.map(|it| it ^ recovery_bits);
         if start.is_some_and(|it| it >> CURSOR_SEQUENCE_BITS != 0) {

@@ -9,11 +9,12 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::{PageQuery, PushContent, PushSubscription, UnreadConversation};
 use zimra_protocol::limits::{DEFAULT_PAGE_ITEMS, MAX_PUSH_CONVERSATIONS};
-use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode};
+use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, SessionKey};
 use zimra_social::CellState;
 use zimra_social::messaging::{ReadState, get_read_state, should_notify};
 use zimra_social::push::{Arrival, Source, list_arrivals};
 
+use super::sessions::SessionRecord;
 use crate::Service;
 use crate::messaging::{exclude_withheld, recount_rows};
 use crate::publishing::list_notifications;
@@ -36,6 +37,8 @@ pub struct SessionPush {
     pub(super) listed_ends: BTreeMap<Source, u64>,
     /// The sources that cannot be counted now.
     pub(super) unresolved_sources: Vec<Source>,
+    /// Whether the subscription's service has asked for a delay that has not ended.
+    pub(super) is_throttled: bool,
 }
 
 /// The call of release 6, for all sessions and everything after `position` of the inbox.
@@ -57,11 +60,19 @@ pub(super) async fn build_session_push(
     cell: CellId,
     &BuildSessionPush { index, session_number, ref arrivals }: &BuildSessionPush,
 ) -> Result<SessionPush, Error> {
-    let push = build_content(service, AccountKey { cell, index }, arrivals).await?;
+    let session = SessionKey { account: AccountKey { cell, index }, number: session_number };
+    let SessionRecord { taken, throttle, .. } = service.push.records.get_record(session);
+    let arrivals =
+        Vec::from_iter(arrivals.iter().filter(|it| !taken.contains_arrival(it)).cloned());
+    let push = build_content(service, session.account, &arrivals).await?;
     let state = service.host.read_cell(cell)?;
     let subscription = list_recipients(&state, index).iter().find(|it| it.0 == session_number);
     let revision = state.push.get_revision(index, session_number);
-    Ok(SessionPush { subscription: subscription.map(|it| (it.1.clone(), revision)), ..push })
+    let is_throttled = subscription.zip(throttle).is_some_and(|((_, subscription), throttle)| {
+        throttle.delays_push(&subscription.endpoint, service.host.get_time().monotonic)
+    });
+    let subscription = subscription.map(|it| (it.1.clone(), revision));
+    Ok(SessionPush { subscription, is_throttled, ..push })
 }
 
 pub(super) async fn build_push(

@@ -1,8 +1,8 @@
 //! Decides when a session gets a push.
 //!
 //! The worker that held the cell when a message arrived runs one task for each subscribed session, also
-//! after a handoff. The task asks the present holder what is still unread, so a push respects whatever was
-//! committed before it. Nothing of this is replicated: a crash loses the pushes that wait.
+//! after a handoff. The task asks the present holder what is still unread and what no stream has taken, so a
+//! push respects whatever preceded it. Nothing of this is replicated: a crash loses the pushes that wait.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zimra_protocol::limits::PUSH_INTERVAL;
 use zimra_protocol::{
-    AccountKey, CellId, Error, MonotonicTime, PUSH_TIMEOUT, Priority, PushResult, SessionKey,
+    AccountKey, CellId, Error, MonotonicTime, PUSH_TIMEOUT, Priority, PushResult, PushResultSlot,
+    SessionKey,
 };
 use zimra_social::Rules;
 use zimra_social::messaging::should_notify;
@@ -22,6 +23,7 @@ use zimra_social::push::{
 
 use super::content::{BuildPush, BuildSessionPush, Push, SessionPush, build_session_push};
 use super::pending::{Pending, STREAM_WAIT};
+use super::sessions::{SessionRecords, Throttle, report_throttle, update_taken_positions};
 use crate::{CallOptions, Service};
 
 /// Bounds the rate at which a session's task asks for a push that turns out to be empty.
@@ -32,6 +34,7 @@ const _: () = assert!(PUSH_TIMEOUT.as_secs() < PUSH_INTERVAL.as_secs());
 pub(crate) struct WorkerState {
     /// Each session that has a task.
     sessions: RefCell<FxHashMap<SessionKey, Pending>>,
+    pub(super) records: SessionRecords,
     accepted_count: Cell<u64>,
     failure_count: Cell<u64>,
 }
@@ -43,7 +46,7 @@ pub struct ReportLostEvents {
     position: u64,
 }
 
-fn get_call_options() -> CallOptions {
+pub(super) fn get_call_options() -> CallOptions {
     CallOptions { priority: Priority::Bulk, ..CallOptions::default() }
 }
 
@@ -83,12 +86,14 @@ fn update_pending<T>(
 
 /// Records that a stream of `session` has opened, and replays nothing up to `omitted_position`.
 pub(crate) fn record_stream_start(service: &Service, session: SessionKey, omitted_position: u64) {
-    update_pending(service, session, |it| it.set_omitted_position(omitted_position));
+    update_taken_positions(service, session, |it| it.start_stream(omitted_position));
 }
 
 /// Records that a stream of `session` has sent its client everything up to `position`.
 pub(crate) fn record_stream_position(service: &Service, session: SessionKey, position: u64) {
-    update_pending(service, session, |it| it.remove_taken(position));
+    if let Some(taken) = update_taken_positions(service, session, |it| it.raise_end(position)) {
+        update_pending(service, session, |it| it.remove_taken(&taken));
+    }
 }
 
 /// Makes the unread messages and notifications after `position` pending again.
@@ -110,8 +115,7 @@ pub(super) fn handle_lost_events(
     &ReportLostEvents { session, position }: &ReportLostEvents,
 ) -> Result<(), Error> {
     let state = service.host.read_cell(session.account.cell)?;
-    if state.push.list_subscriptions(session.account.index).iter().any(|it| it.0 == session.number)
-    {
+    if update_taken_positions(service, session, |it| it.limit_end(position)).is_some() {
         for arrival in list_arrivals(&state, session.account, position) {
             add_arrival(service, session, arrival);
         }
@@ -121,10 +125,8 @@ pub(super) fn handle_lost_events(
     Ok(())
 }
 
-/// An endpoint, and the time before which its service wants no further push.
-type Throttle = Option<(String, MonotonicTime)>;
-
 async fn deliver_pushes(service: &Service, session: SessionKey) {
+    // The holder may not learn of it.
     let mut throttle = None;
     while let Some(due_at) = update_pending(service, session, |it| it.get_due_time()).flatten() {
         let now = service.host.get_time().monotonic;
@@ -141,7 +143,7 @@ async fn deliver_pushes(service: &Service, session: SessionKey) {
 }
 
 /// Settles or postpones each due arrival. It takes [`PUSH_INTERVAL`] unless there was nothing to send.
-async fn attempt_push(service: &Service, session: SessionKey, throttle: &mut Throttle) {
+async fn attempt_push(service: &Service, session: SessionKey, throttle: &mut Option<Throttle>) {
     let now = service.host.get_time().monotonic;
     let mut arrivals = update_pending(service, session, |it| it.list_due(now)).unwrap_or_default();
     let postpone_arrivals = |arrivals: &[Arrival], has_failed| {
@@ -174,21 +176,22 @@ async fn attempt_push(service: &Service, session: SessionKey, throttle: &mut Thr
         return remove_records(&list_ends(arrivals.into_iter()));
     };
     let endpoint = subscription.endpoint.clone();
-    if throttle.as_ref().is_some_and(|it| it.0 == endpoint && now < it.1) {
+    if push.is_throttled || throttle.as_ref().is_some_and(|it| it.delays_push(&endpoint, now)) {
         return postpone_arrivals(&arrivals, false);
     }
 
-    let result = sender.start_push(subscription, push.content);
-    let answered_by = service.host.get_time().monotonic + PUSH_TIMEOUT;
-    service.sleep_for(PUSH_INTERVAL).await;
-    let result = result.get().copied().unwrap_or(PushResult::Unavailable);
+    let next_push_at = service.host.get_time().monotonic + PUSH_INTERVAL;
+    let slot = sender.start_push(subscription, push.content);
+    let result = wait_for_result(service, slot, next_push_at).await;
+    if let PushResult::Throttled(delay) = result {
+        let (endpoint, end) = (endpoint.clone(), service.host.get_time().monotonic + delay);
+        report_throttle(service, session, throttle.insert(Throttle { endpoint, end }).clone());
+    }
+    service.host.sleep_until(next_push_at).await;
     match result {
         PushResult::Accepted => service.push.accepted_count.update(|count| count + 1),
         PushResult::Expired => expire_subscription(service, session, &endpoint, revision).await,
         _ => service.push.failure_count.update(|count| count + 1),
-    }
-    if let PushResult::Throttled(delay) = result {
-        *throttle = Some((endpoint, answered_by + delay));
     }
     if matches!(result, PushResult::Unavailable | PushResult::Throttled(_)) {
         return postpone_arrivals(&arrivals, true);
@@ -196,6 +199,17 @@ async fn attempt_push(service: &Service, session: SessionKey, throttle: &mut Thr
     // After a forced recovery, the holder may have fewer records than had arrived.
     remove_records(&list_ends(arrivals.into_iter()));
     remove_records(&push.listed_ends);
+}
+
+async fn wait_for_result(
+    service: &Service,
+    slot: PushResultSlot,
+    deadline: MonotonicTime,
+) -> PushResult {
+    while slot.get().is_none() && service.host.get_time().monotonic < deadline {
+        service.sleep_for(STREAM_WAIT).await;
+    }
+    slot.get().copied().unwrap_or(PushResult::Unavailable)
 }
 
 fn list_ends(arrivals: impl Iterator<Item = Arrival>) -> BTreeMap<Source, u64> {
@@ -219,7 +233,7 @@ async fn fetch_push(
         service.call_cell_with(cell, BuildPush { index, position }, get_call_options()).await?;
     let subscription = recipients.into_iter().find(|it| it.0 == session_number).map(|it| (it.1, 0));
     let listed_ends = list_ends(call.arrivals.into_iter());
-    Ok(SessionPush { subscription, content, listed_ends, unresolved_sources: Vec::new() })
+    Ok(SessionPush { subscription, content, listed_ends, ..SessionPush::default() })
 }
 
 /// If this fails, the next push gets the same answer.

@@ -4,6 +4,7 @@ mod content;
 mod delivery;
 mod memory_sender;
 mod pending;
+mod sessions;
 
 use zimra_protocol::api::{PushStatus, PushSubscription, Response};
 use zimra_protocol::limits::MAX_PUSH_ENDPOINT_BYTES;
@@ -17,6 +18,8 @@ pub(crate) use delivery::{
     report_lost_events,
 };
 pub use memory_sender::MemoryPushSender;
+use sessions::MergeSessionRecords;
+pub(crate) use sessions::handle_lease_released;
 
 use crate::Service;
 use crate::calls::define_cell_calls;
@@ -30,6 +33,7 @@ define_cell_calls! {
         BuildSessionPush -> SessionPush = content::build_session_push(service, cell, call).await,
         ExpireRevision -> () = service.propose_in_background(cell, call.clone()).await,
         ReportLostEvents -> () = delivery::handle_lost_events(service, call),
+        MergeSessionRecords -> () = sessions::merge_records(service, cell, call),
     }
 }
 

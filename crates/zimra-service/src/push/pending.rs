@@ -6,6 +6,8 @@ use std::time::Duration;
 use zimra_protocol::MonotonicTime;
 use zimra_social::push::{Arrival, Source};
 
+use super::sessions::TakenPositions;
+
 /// The time in which an event stream can take a message, which then needs no push.
 pub(super) const STREAM_WAIT: Duration = Duration::from_secs(1);
 /// For one message.
@@ -23,8 +25,6 @@ pub(super) struct Pending {
     /// Oldest first. They merge only after their wait, so that each has all of it.
     waiting: VecDeque<Item>,
     merged: BTreeMap<Source, Item>,
-    /// The inbox position at which the session's newest stream started, if that had no cursor.
-    omitted_position: u64,
 }
 
 impl Pending {
@@ -56,17 +56,9 @@ impl Pending {
         self.merged.contains_key(&source)
     }
 
-    /// Records that a new stream will replay nothing up to `omitted_position`.
-    pub(super) fn set_omitted_position(&mut self, omitted_position: u64) {
-        self.omitted_position = omitted_position;
-    }
-
-    /// Removes what a stream has delivered on its way to `position`.
-    pub(super) fn remove_taken(&mut self, position: u64) {
-        let start = self.omitted_position;
-        self.retain_items(|Item { arrival, .. }| {
-            arrival.positions.start < start || arrival.positions.end > position
-        });
+    /// Removes what the session's streams have delivered.
+    pub(super) fn remove_taken(&mut self, taken: &TakenPositions) {
+        self.retain_items(|item| !taken.contains_arrival(&item.arrival));
     }
 
     /// Removes the records of each source before its end in `ends`.

@@ -34,7 +34,8 @@ pub struct AdderNotice {
 pub(crate) struct Adders {
     /// Those of the members of this cell's groups.
     members: Table<(ConversationKey, AccountKey), Addition>,
-    /// Those of the rows of this cell's accounts, unless the row had been used.
+    /// Those of the rows of this cell's accounts. A used row needs one too, because the record of a
+    /// further addition can follow its notice.
     rows: Table<RowId, Addition>,
     /// The keys of `rows`, by account index and adder.
     rows_by_adder: Table<(u32, AccountKey, RowKey), ()>,
@@ -134,9 +135,7 @@ pub(crate) fn apply_adder_notice(
     let Some(key) = RowKey::new(owner, conversation) else { return };
     let row = state.messaging.inboxes.get_row(owner, conversation).copied();
     let stored = state.messaging.adders.rows.get(&(index, key)).copied();
-    if stored.is_some_and(|it| it.sequence >= addition.sequence)
-        || row.is_some() && !state.messaging.inboxes.unused_rows.contains_key(&(index, key))
-    {
+    if stored.is_some_and(|it| it.sequence >= addition.sequence) {
         return;
     }
     let find_state = |state: &CellState| row.map(|it| build_status_finder(state, index)(&it).state);

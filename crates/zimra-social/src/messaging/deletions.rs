@@ -1,15 +1,17 @@
-//! Deletions of messages, each of which is one event for every account that could read the message.
+//! Deletions of messages, each of which is one event for every account that could read the message,
+//! or that may be shown the edit or reaction.
 //!
 //! A member's cell recognizes a repeated notice by its [number](super::applied_numbers).
 
 use serde::{Deserialize, Serialize};
-use zimra_protocol::{CellId, Error, ErrorCode};
+use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 
 use super::commands::{EraseMessage, RequireMessage};
 use super::delivery::{Notice, Topic, apply_notice, deliver_topic};
-use super::get_view;
+use super::view::{Span, list_absences};
+use super::{get_reach, get_view};
 use crate::outbox::{self, DeliveryClass};
-use crate::{CellState, Effects};
+use crate::{CellState, Effects, Rules};
 
 /// Identifies a deletion among those of its cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +76,23 @@ pub fn require_message(state: &CellState, command: &RequireMessage) -> Result<()
         return Ok(());
     }
     Err(Error::new(ErrorCode::NotFound, "the message does not exist"))
+}
+
+/// Returns whether the erased record `sequence` may be an annotation from an absence between `spans`,
+/// which pages [show](super::View::add_absences). A cell does not know the kind of an archived record.
+pub(super) fn may_be_shown_from_absence(
+    state: &CellState,
+    (conversation, sequence): (ConversationKey, u64),
+    spans: &[Span],
+) -> bool {
+    let absence = list_absences(spans, sequence..u64::MAX).find(|it| it.contains(&sequence));
+    absence.is_some_and(|absence| {
+        let stream = conversation.into();
+        state.clock.get_rules() >= Rules::V0_7
+            && state.streams.gaps.count_records(stream, absence.start - 1, sequence)
+                <= get_reach(state, conversation).annotation_distance
+            && state.streams.get_tail_record(stream, sequence).is_none_or(|it| it.is_auxiliary())
+    })
 }
 
 pub(super) fn erase_record(state: &mut CellState, command: &EraseMessage, effects: &mut Effects) {

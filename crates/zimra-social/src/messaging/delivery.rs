@@ -11,13 +11,14 @@ use super::Messaging;
 use super::commands::MergeView;
 use super::content::is_live_message;
 use super::conversations::Conversations;
-use super::deletions::{Deletion, DeletionId, DeletionNoticeV2};
+use super::deletions::{Deletion, DeletionId, DeletionNoticeV2, may_be_shown_from_absence};
 use super::inbox::{Inboxes, Update};
 use super::own_messages::merge_own_messages;
 use super::peer_names::handle_row_changes;
 use super::pending::PendingRecords;
 use super::positions::PositionKind;
 use super::previews::Preview;
+use super::request_changes::UnacceptedRow;
 use super::succession::handle_member_joined;
 use super::view::{Progress, Span, Spans, View, exclude_gaps};
 use super::withheld::{check_new_records, find_checked_sequence};
@@ -102,11 +103,12 @@ impl Topic {
 
     fn visit_recipients(
         self,
-        conversations: &Conversations,
+        state: &CellState,
         sequence: u64,
         destination: Option<CellId>,
         mut visit: impl FnMut((AccountKey, &[Span])),
     ) {
+        let conversations = &state.messaging.conversations;
         if let Self::Records(group) | Self::Deletion(_, group) | Self::GroupChange(group, _) = self
             && !conversations.unconfirmed_members.is_empty()
         {
@@ -131,7 +133,11 @@ impl Topic {
             | Self::Deletion(_, conversation)
             | Self::GroupChange(conversation, _) => conversations
                 .list_participants(conversation, destination)
-                .filter(|(_, spans)| spans.iter().any(|span| span.contains_record(sequence)))
+                .filter(|(_, spans)| {
+                    spans.iter().any(|span| span.contains_record(sequence))
+                        || self.is_deletion()
+                            && may_be_shown_from_absence(state, (conversation, sequence), spans)
+                })
                 .for_each(visit),
             Self::Names(..)
             | Self::NewPeer(..)
@@ -311,7 +317,7 @@ pub(super) fn deliver_topic(
     let update = Update { sender, ..topic.build_update(conversations, sequence, now) };
     let excluded_sequence = matches!(topic, Topic::GroupChange(..)).then_some(sequence);
     let (mut recipients, mut has_remote_recipient) = (SmallVec::new(), false);
-    topic.visit_recipients(conversations, sequence, None, |(account, spans)| {
+    topic.visit_recipients(state, sequence, None, |(account, spans)| {
         if account.cell != state.cell {
             has_remote_recipient = true;
         } else {
@@ -353,7 +359,7 @@ pub fn build_notices(
         _ => record.filter(is_live_message).map(|record| record.sender),
     };
     let mut notices = BTreeMap::new();
-    topic.visit_recipients(conversations, sequence, destination, |(account, spans)| {
+    topic.visit_recipients(state, sequence, destination, |(account, spans)| {
         if account.cell != state.cell {
             let create_notice = || Notice { update, recipients: SmallVec::new() };
             let notice = notices.entry(account.cell).or_insert_with(create_notice);
@@ -484,6 +490,9 @@ pub(crate) fn apply_notice(
         if let Some(recipient) = state.accounts.get(index) {
             let snapshot = RowSnapshot::from_state(state, account, update.conversation);
             let checked_sequence = find_checked_sequence(state, account, update.conversation);
+            let sender = update.sender.filter(|&it| it == account);
+            let unaccepted =
+                sender.and_then(|it| UnacceptedRow::from_state(state, it, update.conversation));
             let Messaging { inboxes, peer_names, .. } = &mut state.messaging;
             let changes = inboxes.merge_update(
                 account,
@@ -514,6 +523,9 @@ pub(crate) fn apply_notice(
             }
             if let Some(snapshot) = snapshot {
                 snapshot.report_unread_message(state, effects);
+            }
+            if let Some(row) = unaccepted {
+                row.log_acceptance(state, effects);
             }
         }
     }

@@ -10,7 +10,8 @@ use super::row::{Row, RowKey};
 use super::unread::RowId;
 use crate::Table;
 
-/// Whether a row is used, and its `change_position`. The lowest is evicted first. It only rises.
+/// Whether a row is used, and its `change_position`. The lowest is evicted first. It only falls when
+/// the owner is added to a group again, and that row can then outlast others.
 pub(super) type Rank = (bool, u64);
 
 const MIN_RANK: Rank = (false, 0);

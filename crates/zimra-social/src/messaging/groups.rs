@@ -143,6 +143,13 @@ fn is_gain(content: &Content) -> bool {
     matches!(content, Content::MemberAdded { .. } | Content::RoleChanged { role: Role::Admin, .. })
 }
 
+/// Returns whether the actor of `command` has already given `group` the `title`. The same text from another
+/// sender is a change, because blocks decide by the sender who sees it.
+fn has_title(state: &CellState, group: &Group, command: &ChangeGroup, title: &str) -> bool {
+    let (text, sender) = split_title(command.conversation, &group.title);
+    text == title && (state.clock.get_rules() < Rules::V0_7 || sender == Some(command.actor))
+}
+
 /// A title is text for the other members, so it has the rule of a message.
 fn check_title_sender(state: &CellState, command: &ChangeGroup) -> Result<(), Error> {
     if state.clock.get_rules() < Rules::V0_6 {
@@ -197,11 +204,7 @@ fn plan_records(
         return Err(Error::new(ErrorCode::Forbidden, "only an admin can make this change"));
     }
     Ok(match command.change {
-        GroupChange::SetTitle(ref title)
-            if title == split_title(command.conversation, &group.title).0 =>
-        {
-            Vec::new()
-        }
+        GroupChange::SetTitle(ref title) if has_title(state, group, command, title) => Vec::new(),
         GroupChange::SetTitle(ref title) => {
             check_title_sender(state, command)?;
             vec![Content::TitleChanged(title.clone())]

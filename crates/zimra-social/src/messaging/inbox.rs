@@ -22,7 +22,9 @@ use super::evictions::Evictions;
 use super::pending::PendingRecords;
 use super::row::{Row, RowKey, RowRange};
 use super::unread::{Exclusions, RowId};
-use super::view::{Progress, Span, find_lost_membership, is_continuation, list_absences};
+use super::view::{
+    Progress, Span, find_lost_membership, has_later_join, is_continuation, list_absences,
+};
 use crate::accounts::{RecentWrites, WriteFingerprint};
 use crate::recovery::SKIPPED_POSITION_COUNT;
 use crate::table::Lazy;
@@ -68,7 +70,7 @@ pub struct Inboxes {
     pub(crate) exclusions: Exclusions,
     /// The messages that blocks withhold from the rows' owners.
     pub(crate) withheld: Exclusions,
-    /// The rows that another account has added, until their owner sends to them or marks them read.
+    /// The rows that another account has added, or added again, until their owner sends to them or marks them read.
     pub(crate) unused_rows: Table<RowId, ()>,
     pub(crate) evictions: Evictions,
     /// The rows after a [`super::DetachReadPosition`].
@@ -313,7 +315,11 @@ impl Inboxes {
             // These rules log no event for the read position.
             inbox.rows[row_index].read_sequence = last_sequence;
         }
-        changes.has_joined |= inbox.merge_records(row_index, spans, last_sequence, rules);
+        let has_rejoined = inbox.merge_records(row_index, spans, last_sequence, rules);
+        changes.has_joined |= has_rejoined;
+        if has_rejoined && rules >= Rules::V0_7 {
+            self.unused_rows.insert(row_id, ());
+        }
         inbox.merge_deletions(row_index, update);
         let is_detached = is_own_record && self.detached_rows.contains_key(&row_id);
         if is_own_record {
@@ -323,7 +329,7 @@ impl Inboxes {
             // Only its owner raises a read position beyond the start of a span, which marks the row.
             let is_used = rules >= Rules::V0_6
                 && spans.last().is_some_and(|span| previous_read > span.previous_sequence);
-            if !is_used {
+            if !(is_used || rules >= Rules::V0_7 && has_later_join(spans, last_sequence)) {
                 self.unused_rows.remove(&row_id);
             }
         }
@@ -446,13 +452,17 @@ impl Inboxes {
         &mut self,
         owner: AccountKey,
         conversation: ConversationKey,
+        spans: &[Span],
         sequences: &[u64],
     ) {
         let Some(&row) = self.get_row(owner, conversation) else { return };
         for &sequence in sequences.iter().filter(|&&it| it > row.read_sequence) {
             self.exclusions.set_bits((owner.index, row.key), sequence..sequence + 1);
         }
-        if sequences.iter().any(|&it| it <= row.progress.last_sequence) {
+        if sequences
+            .iter()
+            .any(|&it| it <= row.progress.last_sequence && !has_later_join(spans, it))
+        {
             self.mark_row_used(owner, conversation);
         }
     }

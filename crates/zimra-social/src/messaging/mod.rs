@@ -345,11 +345,10 @@ pub(crate) fn apply_command(
         Command::MarkRead(command) => {
             let owner = AccountKey { cell: state.cell, index: command.index };
             effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
-            state
-                .messaging
-                .inboxes
-                .mark_read(owner, &command, rules, effects)
-                .map(Outcome::MarkRead)
+            let row = (owner, command.conversation);
+            request_changes::track_acceptance(state, row, effects, |inboxes, effects| {
+                inboxes.mark_read(owner, &command, rules, effects).map(Outcome::MarkRead)
+            })
         }
         Command::OpenIntent(OpenIntent { id, intent }) => {
             state.send_intents.open_intent(id, intent);

@@ -9,6 +9,7 @@ use zimra_protocol::AccountKey;
 
 use super::commands::{MergePage, MergeView};
 use super::delivery::{merge_view, store_preview};
+use super::request_changes::track_acceptance;
 use super::{Effect, Preview, Progress};
 use crate::{CellState, Effects, Rules};
 
@@ -39,7 +40,9 @@ pub(super) fn apply_own_messages(
     merge_own_messages(state, merge, &own_sequences, effects);
     let (owner, rules) = (AccountKey { cell: state.cell, index }, state.clock.get_rules());
     if let Some(sequence) = read_sequence {
-        state.messaging.inboxes.raise_read_position(owner, conversation, sequence, rules, effects);
+        track_acceptance(state, (owner, conversation), effects, |inboxes, effects| {
+            inboxes.raise_read_position(owner, conversation, sequence, rules, effects)
+        });
         effects.push(crate::Effect::Messaging(Effect::InboxChanged(index)));
     }
 }
@@ -53,12 +56,18 @@ pub(super) fn merge_own_messages(
 ) {
     let Some(&last_sequence) = own_sequences.last() else { return };
     let owner = AccountKey { cell: state.cell, index: merge.index };
-    let inboxes = &mut state.messaging.inboxes;
     if state.clock.get_rules() >= Rules::V0_7
-        && inboxes.is_read_position_detached(owner, merge.conversation)
+        && state.messaging.inboxes.is_read_position_detached(owner, merge.conversation)
     {
         // The row must not advance to a message after the view, whose predecessors are unknown.
-        inboxes.exclude_own_messages(owner, merge.conversation, own_sequences);
+        track_acceptance(state, (owner, merge.conversation), effects, |inboxes, _| {
+            inboxes.exclude_own_messages(
+                owner,
+                merge.conversation,
+                &merge.view.spans,
+                own_sequences,
+            )
+        });
     } else {
         merge.view.progress = Progress { last_sequence, deletion_count: 0 };
         merge_view(state, MergeView { is_sender: true, ..merge }, &[], effects);

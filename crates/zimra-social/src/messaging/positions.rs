@@ -10,6 +10,7 @@ use zimra_protocol::api::{PeerPositions, PositionUpdate};
 use zimra_protocol::{AccountKey, CellId, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::delivery::Topic;
+use super::request_changes::track_acceptance;
 use super::sends::is_blocked_between;
 use super::{ChangeKind, Effect};
 use crate::accounts::WriteFingerprint;
@@ -155,13 +156,9 @@ pub(super) fn set_positions(
     {
         if read_sequence > 0 {
             let rules = state.clock.get_rules();
-            if state.messaging.inboxes.raise_read_position(
-                owner,
-                conversation,
-                read_sequence,
-                rules,
-                effects,
-            ) {
+            if track_acceptance(state, (owner, conversation), effects, |inboxes, effects| {
+                inboxes.raise_read_position(owner, conversation, read_sequence, rules, effects)
+            }) {
                 effects.push(crate::Effect::Messaging(Effect::InboxChanged(owner.index)));
             }
         }

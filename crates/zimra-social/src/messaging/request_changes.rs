@@ -1,4 +1,4 @@
-//! Makes `since` deliver the rows that a follow or a contact policy turns into requests, or out of them.
+//! Reports the rows that a follow, a contact policy, a read or a send turns into requests, or out of them.
 
 use std::collections::BTreeSet;
 
@@ -6,9 +6,10 @@ use zimra_protocol::api::{ContactPolicy, ConversationState};
 use zimra_protocol::{AccountKey, ConversationKey};
 
 use super::adders::select_unused_rows;
-use super::build_status_finder;
+use super::inbox::Inboxes;
 use super::row::RowKey;
 use super::row_checks::MAX_INLINE_ROW_COUNT;
+use super::{ChangeKind, build_status_finder};
 use crate::{CellState, Effects, Rules};
 
 /// The requests of one account before a command changes what their state follows from.
@@ -58,4 +59,52 @@ impl RequestSnapshot {
             state.messaging.row_checks.defer_requests(owner.index, initiator);
         }
     }
+}
+
+/// A row that is not active, before a read or a send that may accept it.
+pub(super) struct UnacceptedRow {
+    owner: AccountKey,
+    key: RowKey,
+}
+
+impl UnacceptedRow {
+    /// Returns `None` if the owner has accepted the row, or it is active without that.
+    pub(super) fn from_state(
+        state: &CellState,
+        owner: AccountKey,
+        conversation: ConversationKey,
+    ) -> Option<Self> {
+        let (inboxes, key) = (&state.messaging.inboxes, RowKey::new(owner, conversation)?);
+        if state.clock.get_rules() < Rules::V0_7
+            || !inboxes.unused_rows.contains_key(&(owner.index, key))
+        {
+            return None;
+        }
+        let status = build_status_finder(state, owner.index)(inboxes.get_row(owner, conversation)?);
+        (status.state != ConversationState::Active).then_some(Self { owner, key })
+    }
+
+    /// Logs a `settings` event if the owner has accepted the row since.
+    pub(super) fn log_acceptance(self, state: &mut CellState, effects: &mut Effects) {
+        let (Self { owner, key }, inboxes) = (self, &mut state.messaging.inboxes);
+        if !inboxes.unused_rows.contains_key(&(owner.index, key)) {
+            let change = (ChangeKind::Settings, 0);
+            inboxes.log_row_change(owner, key.to_conversation(owner), change, effects);
+        }
+    }
+}
+
+/// Applies `change` to the inboxes, and logs whether `owner` has thereby accepted `conversation`.
+pub(super) fn track_acceptance<T>(
+    state: &mut CellState,
+    (owner, conversation): (AccountKey, ConversationKey),
+    effects: &mut Effects,
+    change: impl FnOnce(&mut Inboxes, &mut Effects) -> T,
+) -> T {
+    let unaccepted = UnacceptedRow::from_state(state, owner, conversation);
+    let result = change(&mut state.messaging.inboxes, effects);
+    if let Some(row) = unaccepted {
+        row.log_acceptance(state, effects);
+    }
+    result
 }

@@ -83,6 +83,12 @@ pub(super) fn is_continuation(spans: &[Span], span: &Span) -> bool {
         && spans.iter().all(|it| it.last_sequence != Some(span.previous_sequence))
 }
 
+/// Returns whether the account of `spans` has joined again after the record `sequence`.
+pub(super) fn has_later_join(spans: &[Span], sequence: u64) -> bool {
+    let mut later_spans = spans.iter().skip(1).filter(|span| span.previous_sequence >= sequence);
+    later_spans.any(|span| !is_continuation(spans, span))
+}
+
 /// The version of a conversation. Both numbers only rise, so copies merge by maximum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {

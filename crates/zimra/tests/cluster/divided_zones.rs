@@ -126,12 +126,25 @@ async fn one_connection_reaches_all_workers_of_a_divided_zone() {
     assert_streams_need_no_polls(&environment, &mut conversations).await;
 }
 
+/// Only another host can tell it that the upgrade is finalized.
+#[test]
+fn host_on_an_empty_disk_starts_with_the_table() {
+    let environment = create_environment();
+    environment.expect_success("init --hosts 127.0.0.1 --profile profile.toml --output zimra-data");
+    environment.edit_file(CONFIG, "initial_release = 7", "worker_table = true");
+    for _ in 0..2 {
+        environment.start_server("up").stop(Signal::TERM);
+    }
+}
+
 /// The gateway keeps running with the earlier `cluster.toml`, as one of release 6 does.
 #[test]
 fn existing_cluster_takes_the_table_after_finalizing_and_loses_nothing() {
     let (environment, runtime) = (create_environment(), Runtime::new().unwrap());
     environment.expect_success("init --hosts 127.0.0.1 --profile profile.toml --output zimra-data");
-    environment.edit_file(CONFIG, "initial_release = 7", "worker_table = true");
+    environment.edit_file(CONFIG, "initial_release = 7", "# no key");
+    environment.start_server("up").stop(Signal::TERM);
+    environment.edit_file(CONFIG, "# no key", "worker_table = true");
     environment.expect_refused_start("up", "before `zimra upgrade finalize`");
     environment.edit_file(CONFIG, "worker_table = true", "# no key");
     assert_eq!(count_workers(&environment), 1);

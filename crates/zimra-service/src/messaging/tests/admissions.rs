@@ -1,7 +1,10 @@
 //! Whose addition or conversation reaches an account, and what a deleted blocker still withholds.
 
 use zimra_protocol::api::ConversationState::{self, Active, Hidden, Request as Requested};
-use zimra_protocol::api::{AccountRequest, ContactPolicy, ConversationKind, MessageContent, Role};
+use zimra_protocol::api::{
+    AccountRequest, ContactPolicy, ConversationKind, MessageContent, PositionUpdate, Role,
+    SendOptions,
+};
 
 use super::repeats::set_suspended;
 use super::*;
@@ -32,6 +35,29 @@ fn remove_member(admin: TestUser, conversation_id: ConversationId, member: TestU
     admin
         .execute(ConversationRequest::RemoveMember { conversation_id, account_id: member.id })
         .unwrap();
+}
+
+fn build_acceptance(conversation_id: ConversationId, method: &str) -> ConversationRequest {
+    let build_send = |options| ConversationRequest::SendMessage {
+        conversation_id,
+        text: "text".into(),
+        options,
+    };
+    match method {
+        "empty read" => ConversationRequest::MarkRead { conversation_id, sequence: 0 },
+        "read" => ConversationRequest::MarkRead { conversation_id, sequence: 1 },
+        "positions" => ConversationRequest::SetPositions {
+            items: vec![PositionUpdate {
+                conversation_id,
+                delivered_sequence: 1,
+                read_sequence: 1,
+            }],
+        },
+        "send" => build_send(None),
+        _ => {
+            build_send(Some(Box::new(SendOptions { read_sequence: Some(0), ..Default::default() })))
+        }
+    }
 }
 
 fn list_texts(user: TestUser, id: ConversationId) -> Vec<String> {
@@ -132,6 +158,81 @@ fn adder_decides_whether_a_group_is_a_request() {
         remove_member(friend, ids[1], user);
         add_member(friend, ids[1], user, None);
         assert_eq!(list_states(), [Active; 2]);
+    }
+}
+
+#[test]
+fn each_addition_to_a_group_needs_its_own_acceptance() {
+    for (home, is_delayed) in [(LAGOS, false), (DHAKA, false), (DHAKA, true)] {
+        let cluster = create_cluster();
+        let [creator, stranger, friend] =
+            ["creator", "stranger", "friend"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+        let user = TestUser::sign_up(&cluster, "user", home);
+        follow_account(user, friend);
+        let id = creator.create_conversation(&[user], Some("Group")).unwrap();
+        for admin in [stranger, friend] {
+            add_member(creator, id, admin, Some(Role::Admin));
+        }
+        for (adder, expected) in [(creator, Requested), (friend, Active), (stranger, Requested)] {
+            user.send_text(id, "accepted").unwrap();
+            if !is_delayed {
+                assert_eq!(get_state(user, id), Active);
+            }
+            user.set_cell_reachable(!is_delayed);
+            remove_member(creator, id, user);
+            add_member(adder, id, user, None);
+            adder.send_text(id, "text").unwrap();
+            user.set_cell_reachable(true);
+            assert_eq!(get_state(user, id), expected);
+        }
+        user.set_blocked(stranger, true);
+        assert_eq!(get_state(user, id), Hidden);
+    }
+}
+
+#[test]
+fn read_or_send_that_accepts_a_request_has_one_settings_event() {
+    for (home, is_followed) in [(LAGOS, false), (DHAKA, false), (DHAKA, true)] {
+        let cluster = create_cluster();
+        let creator = TestUser::sign_up(&cluster, "creator", LAGOS);
+        let user = TestUser::sign_up(&cluster, "user", home);
+        if is_followed {
+            follow_account(user, creator);
+        }
+        for method in ["empty read", "read", "positions", "send", "detached send"] {
+            let conversation_id = creator.create_conversation(&[user], Some(method)).unwrap();
+            if method != "empty read" {
+                creator.send_text(conversation_id, "text").unwrap();
+            }
+            cluster.advance_time(DELIVERY_TIME);
+            let stream = user.subscribe(None);
+            for _ in 0..2 {
+                user.execute(build_acceptance(conversation_id, method)).unwrap();
+                assert_eq!(get_state(user, conversation_id), Active);
+            }
+            let mut events = stream.take_events();
+            events.retain(|it| it.body == EventBody::Settings { conversation_id });
+            assert_eq!(events.len(), usize::from(!is_followed), "{method}");
+        }
+    }
+}
+
+#[test]
+fn admin_can_set_the_title_that_a_block_withholds_from_it() {
+    for home in [LAGOS, DHAKA] {
+        let cluster = create_cluster();
+        let [creator, member] =
+            ["creator", "member"].map(|it| TestUser::sign_up(&cluster, it, LAGOS));
+        let admin = TestUser::sign_up(&cluster, "admin", home);
+        let conversation_id = creator.create_conversation(&[member], Some("Title")).unwrap();
+        add_member(creator, conversation_id, admin, Some(Role::Admin));
+        admin.set_blocked(creator, true);
+        for _ in 0..2 {
+            let rename = ConversationRequest::SetTitle { conversation_id, title: "Title".into() };
+            let group = to_conversation(admin.execute(rename).unwrap());
+            assert_eq!(group.kind, ConversationKind::Group { title: "Title".into() });
+            assert_eq!(group.last_sequence, 2);
+        }
     }
 }
 

@@ -32,6 +32,35 @@ fn ended_mute_is_omitted_until_the_finalization_of_an_upgrade() {
 }
 
 #[test]
+fn client_of_release_6_gets_no_ended_mute_after_the_finalization() {
+    let cluster = create_cluster();
+    let (user, _, conversation_id) = create_far_pair(&cluster);
+    let end = cluster.get_time().wall + DELIVERY_TIME;
+    let (is_hidden, muted_until) = (None, Some(end));
+    user.execute(ConversationRequest::UpdateRow { conversation_id, is_hidden, muted_until })
+        .unwrap();
+    let cursor = Some(zimra_protocol::api::ExportCursor::Messages(conversation_id, 0));
+    let responses = [
+        user.execute(ConversationRequest::GetConversation { conversation_id }).unwrap(),
+        Response::Conversations(user.list_conversations(SyncPosition::Newest, 20)),
+        user.execute(zimra_protocol::api::AccountRequest::Export { cursor }).unwrap(),
+    ];
+    for (release, now, expected) in
+        [(6, end - DELIVERY_TIME, muted_until), (6, end, None), (7, end, muted_until)]
+    {
+        for mut response in responses.clone() {
+            response.adapt_to_release(release, || now);
+            let status = match response {
+                Response::Conversations(page) => page.items[0].status,
+                Response::Export(page) => page.conversation.unwrap().status,
+                response => to_conversation(response).status,
+            };
+            assert_eq!(status.muted_until, expected);
+        }
+    }
+}
+
+#[test]
 fn clock_that_is_ahead_ends_no_mute() {
     let cluster = create_cluster();
     let (user, _, conversation_id) = create_far_pair(&cluster);

@@ -229,3 +229,66 @@ fn end_of_a_stream_pushes_what_its_reader_lacks() {
         assert_eq!(pushes, expected, "{is_remote} {read_count} {has_other_stream}");
     }
 }
+
+#[test]
+fn waiting_push_follows_the_streams_of_later_holders() {
+    for (has_cursor, expected) in [(true, &[][..]), (false, &["phone [2]"])] {
+        for has_second_handoff in [false, true] {
+            let cluster = create_push_cluster();
+            let (reader, sender, id) = create_far_pair(&cluster);
+            subscribe_at(reader, "phone");
+            let cursor = reader.list_conversations(SyncPosition::Newest, 1).since_cursor;
+            for expected in [&["phone [1]"][..], &[]] {
+                sender.send_text(id, "text").unwrap();
+                assert_eq!(collect_pushes(&cluster, PUSH_TIME), expected);
+            }
+            cluster.move_lease(reader.key.cell);
+            let stream = reader.subscribe(has_cursor.then_some(cursor));
+            cluster.advance_time(PUSH_TIME);
+            // Only the stream that replays the message is closed.
+            let _stream = (!has_cursor).then_some(stream);
+            if has_second_handoff {
+                cluster.move_lease(reader.key.cell);
+            }
+            let pushes = collect_pushes(&cluster, 3 * PUSH_INTERVAL);
+            assert_eq!(pushes, expected, "{has_cursor} {has_second_handoff}");
+        }
+    }
+}
+
+#[test]
+fn later_stream_suppresses_no_push_for_a_reset_one() {
+    for has_handoff in [false, true] {
+        let cluster = create_push_cluster();
+        let (reader, sender, id) = create_far_pair(&cluster);
+        subscribe_at(reader, "phone");
+        let service = cluster.get_holder(sender.key.cell);
+        let stream = reader.subscribe_at(service.clone(), None);
+        sender.send_text(id, "text").unwrap();
+        assert_eq!(collect_pushes(&cluster, PUSH_INTERVAL), [""; 0]);
+        let _later_stream = reader.subscribe(None);
+        if has_handoff {
+            cluster.move_lease(reader.key.cell);
+        }
+        cluster.advance_time(PUSH_INTERVAL);
+        let progress = stream.progress.clone();
+        drop(stream);
+        progress.finish_stream(&service, None);
+        assert_eq!(collect_pushes(&cluster, 3 * PUSH_INTERVAL), ["phone [1]"], "{has_handoff}");
+    }
+}
+
+#[test]
+fn later_holders_wait_for_the_delay_of_a_throttled_push() {
+    let cluster = create_push_cluster();
+    let (reader, sender, id) = create_far_pair(&cluster);
+    subscribe_at(reader, "throttled");
+    sender.send_text(id, "text").unwrap();
+    assert_eq!(collect_pushes(&cluster, PUSH_TIME), ["throttled [1]"]);
+    for _ in 0..2 {
+        cluster.move_lease(reader.key.cell);
+        sender.send_text(id, "text").unwrap();
+        assert_eq!(collect_pushes(&cluster, Duration::from_secs(440)), [""; 0]);
+    }
+    assert_eq!(collect_pushes(&cluster, 2 * PUSH_INTERVAL), ["throttled [3]"]);
+}

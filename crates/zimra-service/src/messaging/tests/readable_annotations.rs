@@ -108,6 +108,42 @@ fn member_that_is_added_again_sees_the_annotations_from_its_absence() {
 }
 
 #[test]
+fn erasure_of_an_annotation_from_an_absence_is_an_event() {
+    for home in [LAGOS, LIMA] {
+        let cluster = create_cluster();
+        let (admin, reactor, id) = create_far_group(&cluster);
+        let [reader, former] = ["reader", "former"].map(|it| TestUser::sign_up(&cluster, it, home));
+        [reader, former].into_iter().for_each(|it| set_membership(admin, id, it, true));
+        let target = admin.send_text(id, "old").unwrap().sequence;
+        [reader, former].into_iter().for_each(|it| set_membership(admin, id, it, false));
+        let sequence = admin.send_text(id, "unreadable").unwrap().sequence;
+        admin.execute(build_edit(id, target, "new")).unwrap();
+        reactor.execute(build_reaction(id, target, "👍")).unwrap();
+        set_membership(admin, id, reader, true);
+        assert_eq!(describe_record(reader, id, target), "new👍");
+        cluster.advance_time(DELIVERY_TIME);
+
+        let streams = [reader, former].map(|it| it.subscribe(None));
+        admin
+            .execute(ConversationRequest::DeleteMessage { conversation_id: id, sequence })
+            .unwrap();
+        let group = cluster.get_access_service().shared.cipher.decrypt_conversation(id).unwrap();
+        let call = TakeDownMessage(group, sequence + 1);
+        cluster.block_on(take_down_message(&cluster.get_holder(admin.key.cell), &call)).unwrap();
+        reactor.delete_account(PASSWORD).unwrap();
+        cluster.advance_time(10 * DELIVERY_TIME);
+        let deleted_sequences = streams.map(|stream| {
+            Vec::from_iter(stream.take_events().into_iter().filter_map(|it| match it.body {
+                EventBody::Conversation { deleted_sequence, .. } => deleted_sequence,
+                _ => None,
+            }))
+        });
+        assert_eq!(deleted_sequences, [vec![sequence + 1, sequence + 2], vec![]]);
+        assert_eq!(describe_record(reader, id, target), "old");
+    }
+}
+
+#[test]
 fn pages_across_long_absences_are_shorter_and_omit_no_record() {
     let cluster = create_cluster();
     let (admin, member, id) = create_far_group(&cluster);

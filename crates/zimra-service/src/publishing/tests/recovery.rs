@@ -1,5 +1,7 @@
 //! Posts, feeds and relations after a forced recovery that lost acknowledged writes.
 
+use zimra_protocol::Cursor;
+
 use super::*;
 
 #[test]
@@ -174,6 +176,17 @@ fn new_notifications_get_new_numbers_and_the_gap_is_neither_listed_nor_unread() 
     assert_eq!(load_notifications(None).unread_count, 3);
 }
 
+fn load_next_like_cursor(
+    user: TestUser,
+    cursor: Option<Cursor>,
+) -> Result<Option<Cursor>, ErrorCode> {
+    let page = PageQuery { cursor, limit: 1 };
+    user.execute(PostRequest::ListLikes { page }).map(|response| match response {
+        Response::Likes(page) => page.next_cursor,
+        _ => panic!("expected likes, got {response:?}"),
+    })
+}
+
 #[test]
 fn cursor_of_the_likes_expires_in_a_recovery() {
     let cluster = TestCluster::new();
@@ -184,13 +197,7 @@ fn cursor_of_the_likes_expires_in_a_recovery() {
             alice.execute(PostRequest::SetLiked { post_id, is_liked: true }).unwrap();
         }
     };
-    let load_next_cursor = |cursor| {
-        let page = PageQuery { cursor, limit: 1 };
-        alice.execute(PostRequest::ListLikes { page }).map(|response| match response {
-            Response::Likes(page) => page.next_cursor,
-            _ => panic!("expected likes, got {response:?}"),
-        })
-    };
+    let load_next_cursor = |cursor| load_next_like_cursor(alice, cursor);
     let recover_cell = cluster.prepare_forced_recovery(alice.key.cell);
     like_posts();
     let lost_cursor = load_next_cursor(None).unwrap();
@@ -199,4 +206,22 @@ fn cursor_of_the_likes_expires_in_a_recovery() {
     assert_eq!(load_next_cursor(lost_cursor), Err(ErrorCode::CursorExpired));
     let last_cursor = load_next_cursor(None).and_then(load_next_cursor).and_then(load_next_cursor);
     assert_eq!(last_cursor, Ok(None));
+}
+
+#[test]
+fn cursor_of_the_likes_outlasts_the_finalization_of_an_upgrade() {
+    let cluster = TestCluster::new();
+    cluster.set_release(6);
+    let [alice, bob, _] = sign_up_users(&cluster);
+    cluster.prepare_forced_recovery(alice.key.cell)();
+    for post_id in create_posts(bob, 0..2) {
+        alice.execute(PostRequest::SetLiked { post_id, is_liked: true }).unwrap();
+    }
+    let cursor = load_next_like_cursor(alice, None).unwrap();
+    cluster.set_release(7);
+    cluster.move_lease(alice.key.cell);
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(load_next_like_cursor(alice, cursor), Ok(None));
+    cluster.prepare_forced_recovery(alice.key.cell)();
+    assert_eq!(load_next_like_cursor(alice, cursor), Err(ErrorCode::CursorExpired));
 }

@@ -37,7 +37,8 @@ pub(super) struct ClientOutput {
 
 impl Endpoint {
     /// Like [`Self::send_to_client`], but events may wait for the next reply. It removes a receipt,
-    /// which reveals a cell, unless the terminal has the admin credential.
+    /// which reveals a cell, unless the terminal has the admin credential. It also adapts a response
+    /// to the terminal's release.
     pub fn send_to_terminal(&mut self, id: ConnectionId, frame: &mut ServerFrame) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if let ServerFrame::Response { result, .. } = frame {
@@ -47,6 +48,9 @@ impl Endpoint {
                 && !connection.is_admin
             {
                 *receipt = None;
+            }
+            if let Ok(response) = result {
+                response.adapt_to_release(connection.stream.tls.release, || read_clocks().wall);
             }
         }
         self.append_client_frame(id, frame);
