@@ -332,6 +332,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [The Rust client's caller waited for 10 s](rust-client-waited-ten-seconds.md)
 - [`after` and `before` took numbers that the schema forbids](sequence-beyond-the-schema.md)
 - [Slow frames suppressed hedges and failovers (core10-2, core10-4)](slow-frames-suppressed-hedges.md)
+- [Requests, events and files failed each other on a terminal's link](link-had-no-scheduler.md)
+- [A terminal did not notice whether an application was reading, or gone](terminal-missed-its-clients-progress.md)
 - [A page that took over 4 s on the downlink never loaded](slow-page-never-loaded.md)
 - [A stall of a fast uplink suspended the hedges of large writes](stall-suspended-hedges.md)
 - [A write lost its unknown fields](unknown-fields-were-lost.md)

@@ -1,6 +1,6 @@
 # Hedges kept a slow uplink full
 
-clients12-2. Found by a model tester of the clients, with a proxy and with a kernel shaper. **Partly open.**
+clients12-2. Found by a model tester of the clients, with a proxy and with a kernel shaper. [The link's scheduler](link-had-no-scheduler.md) has since replaced this fix, and closed the open part.
 
 **Symptom.** Posts of 8 KB used half of a terminal's uplink of 128 kbit/s. After one stall of 1.5 s, every post got `outcome_unknown` for the remaining 50 s.
 

@@ -16,7 +16,7 @@ clients12-1, the rest of [clients-7](large-reply-was-hedged.md). Found by a mode
 
 In the tester's three runs (128, 256 and 512 kbit/s), the page now loaded at the second or third attempt, and events lagged at most 7.3 s. Of the other account's 60 posts, 3, 2 and 0 still got `outcome_unknown`,
 so the script still reports a fault below 512 kbit/s. I did not diagnose those; the first page is still sent whole, and fills the link meanwhile.
-That part is **open**, with no attempt: `write_behind_a_slow_page_is_acknowledged` is expected to fail. It models this explanation with one queue for all connections.
+[The link's scheduler](link-had-no-scheduler.md) has since fixed that part.
 
 **Test.** `pages_become_shorter_until_one_arrives_within_its_timeout` fails without the fix.
 

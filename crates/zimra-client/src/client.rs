@@ -10,7 +10,9 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{self, Instant};
 use zimra_config::MediaConfig;
 use zimra_orbit::Location;
-use zimra_protocol::api::{AccountRequest, Credentials, Operation, Password, Request, Response};
+use zimra_protocol::api::{
+    AccountRequest, Credentials, Flow, Operation, Password, Request, Response,
+};
 use zimra_protocol::hash::hash_value;
 use zimra_protocol::limits::MAX_REQUEST_BYTES;
 use zimra_protocol::{Cursor, Error, ErrorCode, IdempotencyKey, Token, codec};
@@ -214,6 +216,15 @@ impl Client {
 
     pub(crate) fn get_transfers(&self) -> &Transfers {
         &self.shared.transfers
+    }
+
+    pub(crate) fn get_flow(&self, token: Token) -> Flow {
+        let flow = self.shared.status.lock().flows.get(&token.session_id).copied();
+        flow.unwrap_or(Flow::from_id(token.session_id.0))
+    }
+
+    pub(crate) fn has_scheduler(&self) -> bool {
+        self.shared.status.lock().has_scheduler
     }
 
     /// Returns whether a connection to a satellite is established.

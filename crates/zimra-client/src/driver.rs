@@ -118,6 +118,7 @@ impl<R: ReplySender> Driver<R> {
     fn start_turn(&mut self) -> Instant {
         let now = Instant::now();
         let monotonic = MonotonicTime(0) + (now - self.origin);
+        self.dispatcher.get_network().set_time(monotonic);
         self.dispatcher.set_time(Now { monotonic, wall: SystemTime::now().into() });
         now
     }

@@ -19,13 +19,13 @@ mod engagement;
 #[expect(missing_docs, reason = "only the simulator uses its public items")]
 mod event_buffer;
 mod event_stream;
+mod file_parts;
 mod media;
 mod response;
 mod safety;
 mod session;
 mod sockets;
 mod status;
-mod transfer_window;
 
 pub use client::Client;
 pub use cluster::{Cluster, OpenError};

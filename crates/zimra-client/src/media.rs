@@ -6,73 +6,92 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tokio::sync::Semaphore;
 use zimra_protocol::api::{
-    FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
+    FileBytes, FileDescriptor, Flow, Media, MediaPurpose, MediaRequest, MediaType, Upload,
 };
-use zimra_protocol::limits::MEDIA_BLOCK_BYTES;
+use zimra_protocol::limits::{MAX_MEDIA_BYTES, MEDIA_BLOCK_BYTES};
 use zimra_protocol::{Error, ErrorCode, IdempotencyKey, MediaId, UploadId};
 
-use crate::transfer_window::{Reservation, TransferWindow};
+use crate::file_parts::{FileParts, FlowSemaphore, Permits};
 use crate::{Session, generate_key};
 
-/// The parts of one transfer that may be unanswered.
-const MAX_CONCURRENT_PARTS: usize = 16;
 /// The size of the downloads that a client assembles at a time. Further ones wait.
 const MAX_DOWNLOAD_BYTES: usize = 256 * 1024 * 1024;
+/// The same for one account.
+const MAX_ACCOUNT_DOWNLOAD_BYTES: usize = 4 * MAX_MEDIA_BYTES as usize;
 /// With these, the writes of an upload outlast a failover, as its parts do.
 const WRITE_ATTEMPT_COUNT: u32 = 4;
 
 /// What the transfers of one client share.
 pub(crate) struct Transfers {
-    uplink: TransferWindow,
-    downlink: TransferWindow,
-    download_permits: Semaphore,
+    uplink: FileParts,
+    downlink: FileParts,
+    download_permits: FlowSemaphore,
 }
 
 impl Default for Transfers {
     fn default() -> Self {
         let (uplink, downlink) = Default::default();
-        Self { uplink, downlink, download_permits: Semaphore::new(MAX_DOWNLOAD_BYTES) }
+        let download_permits = FlowSemaphore::new(MAX_ACCOUNT_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES);
+        Self { uplink, downlink, download_permits }
     }
 }
 
-/// Divides `ranges` into parts, and returns the outputs of `transfer_part` in order.
-async fn transfer_parts<T, F: Future<Output = Result<T, Error>>>(
-    window: &TransferWindow,
-    ranges: impl IntoIterator<Item = Range<u32>>,
-    transfer_part: impl Fn(Range<u32>) -> F,
-) -> Result<Vec<T>, Error> {
-    let (mut transfers, mut outputs) = (FuturesOrdered::new(), Vec::new());
-    for Range { mut start, end } in ranges {
-        while start < end {
-            let select_size = move || window.get_part_size().min(end - start);
-            let mut reservation = pin!(window.reserve_part(select_size));
-            let reservation = loop {
-                tokio::select! {
-                    biased;
-                    Some(result) = transfers.next() => outputs.push(result?),
-                    it = &mut reservation, if transfers.len() < MAX_CONCURRENT_PARTS => break it,
-                }
-            };
-            let part = start..start + reservation.size_bytes;
-            start = part.end;
-            transfers.push_back(measure_transfer(reservation, transfer_part(part)));
+/// One direction of a session's transfers.
+#[derive(Clone, Copy)]
+struct Direction<'a> {
+    session: &'a Session,
+    parts: &'a FileParts,
+}
+
+impl<'a> Direction<'a> {
+    fn get_request_limit(self) -> u32 {
+        self.parts.get_request_limit(self.session.get_client().has_scheduler())
+    }
+
+    async fn reserve_part(self, size_bytes: u32) -> Permits<'a> {
+        let has_scheduler = self.session.get_client().has_scheduler();
+        self.parts.reserve_part(self.session.get_flow(), size_bytes, has_scheduler).await
+    }
+
+    /// Runs `transfer`, which carries `size_bytes` if it succeeds.
+    async fn measure_transfer<T>(
+        self,
+        _permits: Permits<'a>,
+        size_bytes: u32,
+        transfer: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        transfer.await.inspect(|_| self.parts.record_part(size_bytes as usize))
+    }
+
+    /// Divides `ranges` into parts, and returns the outputs of `transfer_part` in order.
+    async fn transfer_parts<T, F: Future<Output = Result<T, Error>>>(
+        self,
+        ranges: impl IntoIterator<Item = Range<u32>>,
+        transfer_part: impl Fn(Range<u32>) -> F,
+    ) -> Result<Vec<T>, Error> {
+        let (mut transfers, mut outputs) = (FuturesOrdered::new(), Vec::new());
+        for Range { mut start, end } in ranges {
+            while start < end {
+                let size_bytes = self.parts.get_part_size().min(end - start);
+                let mut permits = pin!(self.reserve_part(size_bytes));
+                let permits = loop {
+                    tokio::select! {
+                        biased;
+                        Some(result) = transfers.next() => outputs.push(result?),
+                        permits = &mut permits => break permits,
+                    }
+                };
+                let transfer = transfer_part(start..start + size_bytes);
+                transfers.push_back(self.measure_transfer(permits, size_bytes, transfer));
+                start += size_bytes;
+            }
         }
+        while let Some(result) = transfers.next().await {
+            outputs.push(result?);
+        }
+        Ok(outputs)
     }
-    while let Some(result) = transfers.next().await {
-        outputs.push(result?);
-    }
-    Ok(outputs)
-}
-
-async fn measure_transfer<T>(
-    reservation: Reservation<'_>,
-    transfer: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
-    let (size_bytes, result) = (reservation.size_bytes, transfer.await);
-    reservation.record_result(result.is_ok().then_some(size_bytes));
-    result
 }
 
 /// Converts the error of a step that follows one which may have stored something. Only a final refusal
@@ -83,6 +102,14 @@ fn qualify_later_error(error: Error) -> Error {
 
 /// Files and avatars.
 impl Session {
+    fn get_flow(&self) -> Flow {
+        self.get_client().get_flow(self.get_token())
+    }
+
+    fn get_uplink(&self) -> Direction<'_> {
+        Direction { session: self, parts: &self.get_client().get_transfers().uplink }
+    }
+
     /// Uploads a file, and returns once it is on two satellites.
     ///
     /// It takes as long as the link needs, and delays the client's other requests by under a second. A
@@ -125,12 +152,13 @@ impl Session {
         content: &Bytes,
         key: &IdempotencyKey,
     ) -> Result<Media, Error> {
-        let window = &self.get_client().get_transfers().uplink;
-        let mut upload: Upload = if file.byte_count <= window.get_request_limit() {
-            let reservation = window.reserve_part(|| file.byte_count).await;
+        let uplink = self.get_uplink();
+        let mut upload: Upload = if file.byte_count <= uplink.get_request_limit() {
+            let permits = uplink.reserve_part(file.byte_count).await;
             let content = Some(FileBytes(content.clone()));
             let request = MediaRequest::CreateUpload { purpose, file, content };
-            measure_transfer(reservation, self.execute_with_key(request, Some(key.clone()))).await?
+            let creation = self.execute_with_key(request, Some(key.clone()));
+            uplink.measure_transfer(permits, file.byte_count, creation).await?
         } else {
             self.create_upload(purpose, file, Some(key.clone())).await?
         };
@@ -183,15 +211,15 @@ impl Session {
             return Err(create_range_error());
         }
         // Only the satellite knows the file's size, so it accepts the last piece before any other is sent.
-        let window = &self.get_client().get_transfers().uplink;
-        let last_start = (end.saturating_sub(window.get_part_size()))
+        let uplink = self.get_uplink();
+        let last_start = (end.saturating_sub(uplink.parts.get_part_size()))
             .next_multiple_of(MEDIA_BLOCK_BYTES)
             .max(offset);
-        let reservation = window.reserve_part(|| end - last_start).await;
+        let permits = uplink.reserve_part(end - last_start).await;
         let bytes = FileBytes(content.slice((last_start - offset) as usize..));
         let last_piece =
             self.execute::<()>(MediaRequest::WritePart { upload_id, offset: last_start, bytes });
-        measure_transfer(reservation, last_piece).await.map_err(|error| {
+        uplink.measure_transfer(permits, end - last_start, last_piece).await.map_err(|error| {
             match error.field.as_deref() {
                 Some("offset") => create_range_error(),
                 _ => error,
@@ -210,13 +238,12 @@ impl Session {
         content_offset: u32,
         content: &Bytes,
     ) -> Result<(), Error> {
-        let window = &self.get_client().get_transfers().uplink;
         let write_part = |Range { start, end }| {
             let [first, last] = [start, end].map(|it: u32| (it - content_offset) as usize);
             let bytes = FileBytes(content.slice(first..last));
             self.execute::<()>(MediaRequest::WritePart { upload_id, offset: start, bytes })
         };
-        transfer_parts(window, ranges, write_part).await.map(drop)
+        self.get_uplink().transfer_parts(ranges, write_part).await.map(drop)
     }
 
     /// Returns the state of an upload.
@@ -236,6 +263,7 @@ impl Session {
         range: Range<u32>,
     ) -> Result<(Media, Bytes), Error> {
         let Transfers { downlink, download_permits, .. } = self.get_client().get_transfers();
+        let downlink = Direction { session: self, parts: downlink };
         let read_part = |part: Range<u32>| {
             let (offset, limit_bytes) = (part.start, part.len() as u32);
             self.execute::<(Media, Bytes)>(MediaRequest::ReadMedia {
@@ -244,19 +272,20 @@ impl Session {
                 limit_bytes,
             })
         };
-        let select_size = || downlink.get_request_limit().min(range.len() as u32).max(1);
-        let reservation = downlink.reserve_part(select_size).await;
-        let start = range.start.min(u32::MAX - reservation.size_bytes);
-        let result = read_part(start..start + reservation.size_bytes).await;
-        reservation.record_result(result.as_ref().ok().map(|(_, bytes)| bytes.len() as u32));
-        let (media, mut first_part) = result?;
+        let size_bytes = downlink.get_request_limit().min(range.len() as u32).max(1);
+        let permits = downlink.reserve_part(size_bytes).await;
+        let start = range.start.min(u32::MAX - size_bytes);
+        let (media, mut first_part) = read_part(start..start + size_bytes).await?;
+        downlink.parts.record_part(first_part.len());
+        drop(permits);
         first_part.truncate(range.len());
         let remainder = range.start + first_part.len() as u32..range.end.min(media.byte_count);
         if remainder.is_empty() {
             return Ok((media, first_part));
         }
-        let _permit = download_permits.acquire_many(remainder.len() as u32).await;
-        let parts = transfer_parts(downlink, std::iter::once(remainder), read_part).await?;
+        let (flow, size_bytes) = (self.get_flow(), remainder.len() as u32);
+        let _permits = download_permits.acquire_permits(flow, size_bytes, size_bytes).await;
+        let parts = downlink.transfer_parts(std::iter::once(remainder), read_part).await?;
         let mut content = Vec::from(first_part);
         parts.iter().for_each(|(_, bytes)| content.extend_from_slice(bytes));
         Ok((media, content.into()))

@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use zimra_protocol::{ErrorCode, SatelliteId, Timestamp};
+use rustc_hash::FxHashMap;
+use zimra_protocol::api::Flow;
+use zimra_protocol::{ErrorCode, SatelliteId, SessionId, Timestamp};
 
 const MAX_RETAINED_CHANGES: usize = 1024;
+const MAX_FLOW_COUNT: usize = 50_000;
 
 /// Counters since a client was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,7 +73,7 @@ pub enum ChangeCause {
 }
 
 /// Written by a client's task and read by its handles. A request that succeeds on its first attempt
-/// does not lock it.
+/// locks it only while the link is full.
 #[derive(Clone, Debug, Default)]
 pub struct SharedStatus(Arc<Mutex<Status>>);
 
@@ -90,10 +93,21 @@ pub(crate) struct Status {
     pub(crate) statistics: Statistics,
     pub(crate) changes: VecDeque<SatelliteChange>,
     pub(crate) is_connected: bool,
+    /// Whether the newest connection has a link scheduler.
+    pub(crate) has_scheduler: bool,
+    /// Of the sessions that have competed for the link.
+    pub(crate) flows: FxHashMap<SessionId, Flow>,
     pub(crate) connection_error: Option<String>,
 }
 
 impl Status {
+    pub(crate) fn record_flow(&mut self, session_id: SessionId, flow: Flow) {
+        if self.flows.len() == MAX_FLOW_COUNT {
+            self.flows.clear();
+        }
+        self.flows.insert(session_id, flow);
+    }
+
     pub(crate) fn record_change(&mut self, change: SatelliteChange) {
         self.statistics.satellite_change_count += 1;
         self.statistics.failover_count += u64::from(change.cause == ChangeCause::Failover);

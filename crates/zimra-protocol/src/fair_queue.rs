@@ -46,6 +46,13 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
         self.length += 1;
     }
 
+    /// Like [`Self::push`], but a `flow` without items gets the next turn instead of the last.
+    pub fn push_to_first_flow(&mut self, flow: Flow, item: Item) {
+        let flow_count = self.rotation.len();
+        self.push(flow, item);
+        self.rotation.rotate_right(self.rotation.len() - flow_count);
+    }
+
     /// Removes the oldest item of the next flow.
     pub fn pop(&mut self) -> Option<Item> {
         let flow = self.rotation.pop_front()?;

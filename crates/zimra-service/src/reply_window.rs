@@ -337,6 +337,10 @@ impl ReplyWindow {
         frame: ServerFrame,
         size_bytes: usize,
     ) {
+        if let ServerFrame::Events { account_id: Some(_), .. } = frame {
+            // A subscription's confirmation has no events, and its client waits for it with a timeout.
+            return (self.0.send_frame)(frame);
+        }
         self.wait_until(account, Usage::can_send).await;
         if self.0.state.borrow().waiting_frames.is_empty() && self.0.state.borrow().can_send_event()
         {
@@ -440,7 +444,8 @@ fn count_reply_items(operation: &Operation) -> Option<u32> {
             zimra_protocol::limits::EXPORT_PAGE_ITEMS
         }
         Operation::Account(_) => return None,
-        _ if operation.is_write() => return None,
+        // A client bounds its unanswered parts, and waits for them as long as its link needs.
+        _ if operation.is_write() || operation.transfers_part() => return None,
         // The longest of the others is a group with all its members.
         _ => DEFAULT_PAGE_ITEMS,
     };

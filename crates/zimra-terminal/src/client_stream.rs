@@ -5,16 +5,24 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio::sync::watch;
+use tokio::time::{self, Sleep};
 
 use crate::parse_errors::add_problem_document;
+use crate::response_body::RequestCounts;
 
 const DISCARD_BUFFER_BYTES: usize = 16 * 1024;
 /// The input of one poll of an HTTP/2 connection. hyper decodes all available frames before it accepts
 /// a request, and accepts all before it yields, so this bounds the requests that wait.
 pub(crate) const READ_BUDGET_BYTES: usize = 16 * 1024;
+
+/// Every response of HTTP/1 starts with these bytes.
+const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
+/// The time between the first two of them that are sent early. Each further interval doubles.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a connection's task and its stream, which hyper owns, tell each other.
 #[derive(Default)]
@@ -23,8 +31,9 @@ pub(crate) struct StreamState {
     pub(crate) has_output: AtomicBool,
     /// Whether the response is an event stream, which ends when the client's input does.
     pub(crate) is_event_stream: AtomicBool,
-    /// The requests whose response hyper has not taken completely.
-    pub(crate) request_count: watch::Sender<usize>,
+    /// Whether the handler of a request for a file is running.
+    pub(crate) has_running_transfer: AtomicBool,
+    pub(crate) request_counts: watch::Sender<RequestCounts>,
     /// Set by a request, until hyper has written all of its response. Other output is hyper's own.
     pub(crate) has_unsent_response: AtomicBool,
     /// What remains of [`READ_BUDGET_BYTES`] in the current poll.
@@ -55,12 +64,46 @@ pub(crate) struct ClientStream<S> {
     is_output_closed: bool,
     /// Known from the first output. In HTTP/2 that is a SETTINGS frame, before any request is read.
     is_http2: Option<bool>,
+    /// The bytes of the next response that were sent early, and when the next one is due.
+    probe: Option<(usize, Pin<Box<Sleep>>)>,
 }
 
 impl<S: AsyncRead> ClientStream<S> {
     pub(crate) fn new(stream: S, state: Arc<StreamState>) -> Self {
         let stream = BufReader::with_capacity(1, stream);
-        Self { stream, state, unsent_problem: Vec::new(), is_output_closed: false, is_http2: None }
+        let (unsent_problem, is_output_closed, is_http2, probe) = Default::default();
+        Self { stream, state, unsent_problem, is_output_closed, is_http2, probe }
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> ClientStream<S> {
+    /// Fails once the client of a running transfer has closed the connection. The end of its input may
+    /// also be a half-close, which only a write tells apart, so the response starts early, a byte at a time.
+    fn poll_abort(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        let mut stream = Pin::new(&mut self.stream);
+        match ready!(stream.as_mut().poll_fill_buf(context)) {
+            Ok([_, ..]) => return Poll::Pending,
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                return Poll::Ready(error);
+            }
+            Ok([]) | Err(_) => self.is_http2 = Some(false),
+        }
+        let (sent_bytes, timer) =
+            self.probe.get_or_insert_with(|| (0, Box::pin(time::sleep(Duration::ZERO))));
+        loop {
+            if let Err(error) = ready!(stream.as_mut().poll_flush(context)) {
+                return Poll::Ready(error);
+            }
+            let Some(byte) = RESPONSE_PREFIX.get(*sent_bytes..=*sent_bytes) else {
+                return Poll::Pending;
+            };
+            ready!(timer.as_mut().poll(context));
+            if let Err(error) = ready!(stream.as_mut().poll_write(context, byte)) {
+                return Poll::Ready(error);
+            }
+            timer.set(time::sleep(PROBE_INTERVAL * (1 << *sent_bytes)));
+            *sent_bytes += 1;
+        }
     }
 }
 
@@ -103,6 +146,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
     ) -> Poll<io::Result<usize>> {
         self.state.has_output.store(true, Ordering::Relaxed);
         self.is_http2 = self.is_http2.or_else(|| Some(*buffers.first()?.first()? == 0));
+        if let Some((sent_bytes, _)) = &mut self.probe {
+            let output = buffers.iter().find(|it| !it.is_empty());
+            let skipped_bytes = output.map_or(0, |it| it.len().min(*sent_bytes));
+            *sent_bytes -= skipped_bytes;
+            self.probe.take_if(|(sent_bytes, _)| *sent_bytes == 0);
+            if skipped_bytes > 0 {
+                return Poll::Ready(Ok(skipped_bytes));
+            }
+        }
         if self.is_http2 == Some(false)
             && !self.state.has_unsent_response.load(Ordering::Relaxed)
             && let Some(output) = buffers.first()
@@ -123,7 +175,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { stream, unsent_problem, state, .. } = &mut *self;
         // hyper flushes only after it has written all of its buffer.
-        if *state.request_count.borrow() == 0 {
+        if state.request_counts.borrow().total_count == 0 {
             state.has_unsent_response.store(false, Ordering::Relaxed);
         }
         while !unsent_problem.is_empty() {
@@ -141,6 +193,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
                 state.record_failure(Pin::new(stream).poll_fill_buf(context))?
         {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        if self.state.has_running_transfer.load(Ordering::Relaxed)
+            && self.is_http2 != Some(true)
+            && let Poll::Ready(error) = self.poll_abort(context)
+        {
+            return Poll::Ready(Err(error));
         }
         Poll::Ready(Ok(()))
     }

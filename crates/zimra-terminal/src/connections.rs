@@ -1,6 +1,7 @@
 //! Accepts HTTP connections, bounds their number and buffers, and closes idle ones.
 //!
-//! A connection is idle while it has no request or response in progress, with any version of HTTP.
+//! A connection is idle while it has no request or response in progress, with any version of HTTP. It is
+//! stalled while all its responses wait for a client that reads nothing. Either closes it after a timeout.
 
 use std::future::poll_fn;
 use std::io;
@@ -17,7 +18,6 @@ use axum::extract::{ConnectInfo, Request};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::map_request;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -27,13 +27,14 @@ use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time;
 use tokio_rustls::TlsAcceptor;
 use zimra_protocol::limits::MAX_EVENT_STREAMS;
 
 use crate::client_stream::{ClientStream, READ_BUDGET_BYTES, StreamState};
 use crate::parse_errors::{MAX_DECODED_HEADER_BYTES, check_header_size};
+use crate::response_body::{ActiveRequest, TrackedBody};
 
 /// How long a connection may be idle, and how long the remote end may take no data.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -41,6 +42,8 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unsent output that hyper keeps for a response, and that the kernel keeps for a socket.
 const MAX_BUFFERED_BYTES: usize = 64 * 1024;
+/// The requests under these paths use the link to the satellites for as long as a file needs.
+const TRANSFER_PATHS: [&str; 2] = ["/v1/media", "/v1/uploads"];
 /// RFC 9113, 6.4.
 const RESET_FRAME_BYTES: usize = 13;
 /// Keeps a persistent failure of `accept` from occupying a core.
@@ -55,22 +58,6 @@ pub(crate) struct Connections {
     permits: Arc<Semaphore>,
     /// Idle connections wait here, the longest idle first. The one that is notified closes.
     eviction: Notify,
-}
-
-/// Counts a request as in progress until it is dropped.
-struct ActiveRequest(watch::Sender<usize>);
-
-impl ActiveRequest {
-    fn new(request_count: &watch::Sender<usize>) -> Self {
-        request_count.send_modify(|count| *count += 1);
-        Self(request_count.clone())
-    }
-}
-
-impl Drop for ActiveRequest {
-    fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
-    }
 }
 
 /// Returns a flag that is set once `body` has been read to its end.
@@ -167,8 +154,8 @@ impl Connections {
         address: SocketAddr,
     ) -> io::Result<()> {
         let state = Arc::new(StreamState::default());
-        let (request_count, mut count_receiver) =
-            (&state.request_count, state.request_count.subscribe());
+        let (request_counts, mut count_receiver) =
+            (&state.request_counts, state.request_counts.subscribe());
         let service = service_fn(|request: Request<Incoming>| {
             state.is_event_stream.store(false, Ordering::Relaxed);
             state.has_unsent_response.store(true, Ordering::Relaxed);
@@ -177,11 +164,11 @@ impl Connections {
             if request.uri().path() == "/v1/events" {
                 request.extensions_mut().insert(state.clone());
             }
+            let is_transfer = TRANSFER_PATHS.iter().any(|it| request.uri().path().starts_with(it));
+            state.has_running_transfer.store(is_transfer, Ordering::Relaxed);
             let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
             let is_body_read = has_http1_body.then(|| track_completion(request.body_mut()));
-            let (active_request, state) = (ActiveRequest::new(request_count), state.clone());
-            // The body owns the guard. Unlike `map_frame`, `map_err` keeps the body's length.
-            let keep_guard = move |error| (&active_request, error).1;
+            let (active_request, state) = (ActiveRequest::new(request_counts), state.clone());
             self.router.call(request).map_ok(move |mut response| {
                 let headers = response.headers_mut();
                 if is_body_read.is_some_and(|flag| !flag.load(Ordering::Relaxed)) {
@@ -191,7 +178,8 @@ impl Connections {
                 let is_event_stream =
                     headers.get(header::CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
                 state.is_event_stream.store(is_event_stream, Ordering::Relaxed);
-                response.map(|it| it.map_err(keep_guard))
+                state.has_running_transfer.store(false, Ordering::Relaxed);
+                response.map(|body| TrackedBody::new(body, active_request))
             })
         });
         let stream = TokioIo::new(ClientStream::new(stream, state.clone()));
@@ -202,11 +190,13 @@ impl Connections {
         };
         let expiry = async {
             loop {
-                _ = count_receiver.wait_for(|count| *count == 0).await;
+                let counts = count_receiver.wait_for(|it| it.total_count == it.waiting_count);
+                let is_idle = counts.await.is_ok_and(|counts| counts.total_count == 0);
                 tokio::select! {
                     biased;
                     _ = count_receiver.changed() => {}
-                    is_evicted = self.wait_for_expiry() => return is_evicted,
+                    is_evicted = self.wait_for_expiry(), if is_idle => return is_evicted,
+                    () = time::sleep(self.idle_timeout), if !is_idle => return false,
                 }
             }
         };
@@ -224,7 +214,8 @@ impl Connections {
             // The end of a long response may still be in the buffer.
             let end_of_output = async {
                 time::sleep(CLOSE_TIMEOUT).await;
-                while state.has_output.swap(false, Ordering::Relaxed) || *request_count.borrow() > 0
+                while state.has_output.swap(false, Ordering::Relaxed)
+                    || request_counts.borrow().total_count > 0
                 {
                     time::sleep(CLOSE_TIMEOUT).await;
                 }
@@ -239,6 +230,9 @@ impl Connections {
                 }
             })
             .await;
+            if request_counts.borrow().waiting_count > 0 {
+                state.has_lost_output.store(true, Ordering::Relaxed);
+            }
         }
         Ok(())
     }
@@ -277,6 +271,11 @@ mod tests {
         Router::new()
             .route("/", get("payload").post(echo_body))
             .route("/stream", get(open_stream))
+            .route(
+                "/endless",
+                get(async || Body::from_stream(stream::repeat("text").map(io::Result::Ok))),
+            )
+            .route("/v1/media", get(async || time::sleep(TEST_TIMEOUT).map(|()| "file").await))
             .route("/large", get(async || vec![b'x'; LARGE_BODY_BYTES]))
     }
 
@@ -489,6 +488,40 @@ mod tests {
         let (mut client, _) = connect_in_memory(b"GET /large HTTP/1.1\r\n\r\n").await;
         time::sleep(IDLE_TIMEOUT * 3 / 2).await;
         assert!(read_response(&mut client).await.len() > LARGE_BODY_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_that_is_being_read_outlasts_any_number_of_idle_timeouts() {
+        let (mut client, _) = connect_in_memory(b"GET /large HTTP/1.1\r\n\r\n").await;
+        let mut buffer = vec![0; LARGE_BODY_BYTES / 32];
+        for _ in 0..32 {
+            time::sleep(IDLE_TIMEOUT / 2).await;
+            client.read_exact(&mut buffer).await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_that_is_not_read_is_closed() {
+        let mut http2_request = HTTP2_REQUEST[..HTTP2_REQUEST.len() - 15].to_vec();
+        http2_request.extend(encode_frame([1, 5], 1, b"\x82\x86\x04\x08/endless\x01\x01a"));
+        for request in [&b"GET /large HTTP/1.1\r\n\r\n"[..], &http2_request] {
+            let (_client, server) = connect_in_memory(request).await;
+            time::timeout(4 * IDLE_TIMEOUT, server).await.unwrap().unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_ends_when_its_client_closes_but_not_when_it_only_stops_sending() {
+        const REQUEST: &[u8] = b"GET /v1/media HTTP/1.1\r\n\r\n";
+        let (client, server) = connect_in_memory(REQUEST).await;
+        time::sleep(Duration::from_secs(1)).await;
+        drop(client);
+        time::timeout(Duration::from_secs(1), server).await.unwrap().unwrap();
+
+        let (mut client, _) = connect_in_memory(REQUEST).await;
+        client.shutdown().await.unwrap();
+        let response = read_response(&mut client).await;
+        assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("file"), "{response}");
     }
 
     #[tokio::test]

@@ -15,6 +15,7 @@ mod openapi;
 mod parse_errors;
 mod preference;
 mod problem;
+mod response_body;
 mod routes;
 mod server;
 mod slow_requests;

@@ -5,7 +5,7 @@ use zimra_protocol::codec;
 
 use crate::TransportError;
 
-const LENGTH_BYTES: usize = size_of::<u32>();
+pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Appends a frame with the encoding of `value`. After an error, `buffer` is unchanged.
 pub(crate) fn append_frame(

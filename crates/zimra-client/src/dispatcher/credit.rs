@@ -1,7 +1,7 @@
-//! [`Credit`]: keeps the requests that a satellite or a link has no room for in the client.
+//! [`Credit`]: keeps the requests that a satellite has no room for in the client.
 //!
-//! A class of work is unlimited until the satellite sheds one of its requests, or their replies queue on
-//! the link. Then each attempt costs one credit, and only answers return credit: a served request
+//! A class of work is unlimited until the satellite sheds one of its requests.
+//! Then each attempt costs one credit, and only answers return credit: a served request
 //! more than it cost, and a shed one none. So the satellite gets at most twice what it serves,
 //! however much the application offers or repeats, and a satellite that stops answering gets nothing.
 //!
@@ -21,13 +21,10 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SessionId, WorkClass};
 
 use super::NEVER;
-use super::round_trip::MAX_QUEUE_DELAY;
 use crate::Client;
 
 /// What a served request earns. The excess over 1 finds further capacity, and is shed if there is none.
 const SERVED_CREDIT: f32 = 2.0;
-/// The same for a read while replies queue on the link.
-const CONGESTED_CREDIT: f32 = 0.5;
 /// Batches are at most this far apart.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// Each refusal prolongs batching by its retry delay, up to this number of the longest intervals.
@@ -36,8 +33,6 @@ const MAX_BATCH_COUNT: u32 = 5;
 const LIMIT_DURATION: Duration = Duration::from_secs(2);
 /// The reserve holds as many writes as are normally served in this time. No more could be served in time.
 const RESERVE_DURATION: Duration = Client::DEFAULT_TIMEOUT;
-const READ_CLASSES: [WorkClass; 3] =
-    [WorkClass::CachedRead, WorkClass::SessionStart, WorkClass::Fill];
 
 /// A request that waits for a batch.
 #[derive(Clone, Copy)]
@@ -94,10 +89,8 @@ impl Credit {
         &mut self,
         class: WorkClass,
         error: Option<&Error>,
-        is_link_congested: bool,
         now: MonotonicTime,
     ) {
-        let is_link_congested = is_link_congested && now >= self.batching_ends_at;
         if let Some(error) = error.filter(|error| error.is_shed) {
             self.impose_limit(class, error.clone(), now);
             // Password hashes have threads of their own.
@@ -109,7 +102,6 @@ impl Credit {
         } else if let Some(limit) = self.find_limit(class) {
             limit.credit += match error {
                 Some(error) if error.code.is_retryable() => 1.0,
-                _ if is_link_congested && READ_CLASSES.contains(&class) => CONGESTED_CREDIT,
                 _ => SERVED_CREDIT,
             };
             self.has_changed = true;
@@ -117,19 +109,6 @@ impl Credit {
             let elapsed = now - std::mem::replace(&mut self.reserved_at, now);
             self.reserved_write_count /= 1.0 + elapsed.div_duration_f32(RESERVE_DURATION);
             self.reserved_write_count += SERVED_CREDIT - 1.0;
-        }
-    }
-
-    /// Limits the reads. A reply cannot be cancelled, so in a queue that is longer than the timeout
-    /// every reply would be too late, and the repeats would keep it so. While the satellite sheds, the
-    /// queue is probably its own, and it chooses the mix of operations.
-    pub(super) fn record_link_congestion(&mut self, now: MonotonicTime) {
-        if now < self.batching_ends_at {
-            return;
-        }
-        let error = Error::new(ErrorCode::Overloaded, "replies exceed the capacity of the link");
-        for class in READ_CLASSES {
-            self.impose_limit(class, error.clone().with_retry_after(MAX_QUEUE_DELAY), now);
         }
     }
 

@@ -5,9 +5,11 @@
 //!
 //! [`Router`] chooses satellites, [`Pool`] tracks the connections to them, and [`Requests`] and
 //! [`Streams`] retry the application's work over both. [`Credit`] limits what an overload costs.
+//! [`Transfers`] lets a repeat join a request that a slow link has made late.
 
 mod backoff;
 mod credit;
+mod flows;
 mod page_limits;
 mod pool;
 mod request;
@@ -17,6 +19,7 @@ mod router;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -26,8 +29,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
 use zimra_orbit::{Location, Schedule};
-use zimra_protocol::api::{ClientFrame, Request, Response, ServerFrame};
+use zimra_protocol::api::{
+    ClientFrame, FrameId, LinkFrame, Request, Response, ServerFrame, TrafficClass,
+};
 use zimra_protocol::{Cursor, Error, MonotonicTime, Now, SatelliteId, Token};
+use zimra_transport::TransferState;
 
 use self::credit::Credit;
 use self::page_limits::PageLimits;
@@ -35,6 +41,7 @@ use self::pool::{Pool, Work};
 use self::requests::Requests;
 use self::router::Router;
 use self::streams::Streams;
+use self::transfers::Transfers;
 use crate::event_buffer::{BatchSender, EventBatch};
 use crate::status::{RetryTrace, SharedStatus};
 
@@ -64,6 +71,8 @@ impl ReplySender for oneshot::Sender<Reply> {
 }
 
 /// The sockets. There is at most one connection to a satellite.
+///
+/// The default methods are those of connections without a [`zimra_transport::LinkScheduler`].
 pub trait Network {
     /// Starts to connect, which ends in `handle_connected` or `handle_disconnected`.
     fn open_connection(&mut self, satellite: SatelliteId);
@@ -73,6 +82,22 @@ pub trait Network {
     fn close_connection(&mut self, satellite: SatelliteId);
     /// Reports that a handshake or ping has timed out.
     fn log_timeout(&mut self, _satellite: SatelliteId) {}
+    fn has_scheduler(&self, _satellite: SatelliteId) -> bool {
+        false
+    }
+    /// Returns whether frames wait for the link, and are making progress.
+    fn is_link_busy(&self, _satellite: SatelliteId) -> bool {
+        false
+    }
+    fn get_transfer_state(&self, _satellite: SatelliteId, _id: FrameId) -> TransferState {
+        TransferState::Absent
+    }
+    /// Stops the frames with the key of `id` on every connection.
+    fn release_transfer(&mut self, _id: FrameId, _is_unanswered: bool) {}
+    /// Returns how many requests the connection has dropped unfinished since the last call.
+    fn take_dropped_count(&mut self, _satellite: SatelliteId) -> usize {
+        0
+    }
 }
 
 /// An instruction from the application.
@@ -113,18 +138,21 @@ struct Context<N> {
     rng: SmallRng,
     credit: Credit,
     page_limits: PageLimits,
+    transfers: Transfers,
     status: SharedStatus,
     last_frame_id: u64,
     /// Requests that are late before this time rely on the last probe.
     next_probe_at: MonotonicTime,
+    next_flow_question_at: MonotonicTime,
     /// Whether a satellite became suspected or the primary changed since the last `advance`.
     has_route_changed: bool,
 }
 
 impl<N: Network> Context<N> {
-    fn allocate_frame_id(&mut self) -> u64 {
+    fn allocate_frame_id(&mut self, class: TrafficClass, token: Option<Token>) -> u64 {
         self.last_frame_id += 1;
-        self.last_frame_id
+        let flow = token.map(|token| self.select_flow(class, token.session_id));
+        FrameId::new(self.last_frame_id, class, flow.unwrap_or_default()).0
     }
 
     fn update_route(&mut self) {
@@ -156,13 +184,6 @@ impl<N: Network> Context<N> {
         let threshold = self.pool.get_estimator(satellite).get_response_timeout();
         self.pool.get_idle_time(satellite, work, self.now.monotonic)
             >= threshold.max(pool::STALL_THRESHOLD)
-    }
-
-    /// Keeps measuring the link while input from `satellite` queues on it.
-    fn check_link(&mut self, satellite: SatelliteId) {
-        if self.pool.get_estimator(satellite).is_link_congested() {
-            self.pool.send_ping(satellite, self.now.monotonic);
-        }
     }
 
     /// Returns false, and starts to connect, if the connection is not established.
@@ -212,9 +233,11 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             rng,
             credit: Credit::default(),
             page_limits: Default::default(),
+            transfers: Transfers::default(),
             status,
             last_frame_id: 0,
             next_probe_at: now.monotonic,
+            next_flow_question_at: now.monotonic,
             has_route_changed: false,
         };
         Self { context, requests: Requests::new(), streams: Streams::default(), unsent_probe: None }
@@ -294,13 +317,11 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
     pub fn handle_partial_reply(&mut self, satellite: SatelliteId, buffered_bytes: usize) {
         let context = &mut self.context;
         context.pool.record_partial_reply(satellite, buffered_bytes, context.now.monotonic);
-        context.check_link(satellite);
     }
 
     pub fn handle_frame(&mut self, satellite: SatelliteId, frame: ServerFrame) {
         let context = &mut self.context;
         context.pool.record_frame(satellite, &frame, context.now.monotonic);
-        context.check_link(satellite);
         let is_link_slow = context.pool.update_slow_link(satellite, &frame, context.now.monotonic);
         if pool::is_proof_of_requests(&frame) && !is_link_slow {
             context.router.remove_suspect(satellite);
@@ -321,7 +342,15 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
             ServerFrame::Timing { id, timing } => {
                 self.requests.handle_timing(satellite, id, timing)
             }
-            ServerFrame::Pong | ServerFrame::Serving => {}
+            ServerFrame::Link(LinkFrame::Fragment { id, .. }) => {
+                if !self.requests.is_pending(id.0) && !self.streams.is_subscribed(id.0) {
+                    context.handle_unexpected_input(id);
+                }
+            }
+            ServerFrame::Flow { session_id, flow } => {
+                context.status.lock().record_flow(session_id, flow)
+            }
+            ServerFrame::Pong | ServerFrame::Serving | ServerFrame::Link(_) => {}
             ServerFrame::SlowLink => context.suspect_satellite(satellite),
             ServerFrame::LeaseHeld => context.router.handle_lease_held(satellite),
             ServerFrame::LeaseReleased => {
@@ -347,7 +376,7 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
         if let Some((owner, cell)) = context.router.poll_lease_watch(now) {
             context.try_send(owner, &ClientFrame::WatchLease { cell });
         }
-        let requests_timeout = self.requests.run_timers(context);
+        let requests_timeout = self.requests.run_timers(context).min(context.expire_transfers());
         let streams_timeout = self.streams.run_timers(context);
         let required = context.router.list_required(now);
         let pool_timeout = context.pool.maintain_connections(required, now.monotonic);

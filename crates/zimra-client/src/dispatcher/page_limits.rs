@@ -1,7 +1,7 @@
 //! [`PageLimits`]: shortens the pages of a session whose reply has outlasted its timeout.
 //!
-//! Such a reply uses the link and is discarded, and so would that of every repeat. A repeat cannot
-//! take the earlier reply, which may lack a later write. But any page may end before its `limit`.
+//! A repeat could join that reply, but would still wait for all of it, and a page may change faster than
+//! it arrives. Any page may end before its `limit`.
 
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ struct PageLimit {
 pub(super) struct PageLimits(FxHashMap<SessionId, PageLimit>);
 
 impl PageLimits {
-    /// Records that `request` has timed out while its connection carried a slow frame.
-    pub(super) fn record_timeout(&mut self, request: &mut Request, now: MonotonicTime) {
+    /// Records that `request` has timed out while its reply was arriving. Returns whether a repeat is shorter.
+    pub(super) fn record_timeout(&mut self, request: &mut Request, now: MonotonicTime) -> bool {
         let item_count = match &request.operation {
             // It fetches what a page refers to, so a shorter page shortens it too.
             Operation::Post(PostRequest::GetPosts { post_ids }) => {
@@ -33,12 +33,13 @@ impl PageLimits {
             }
             _ => find_limit(request).map(|(_, limit)| *limit),
         };
-        let Some((token, limit)) = request.token.zip(item_count) else { return };
+        let Some((token, limit)) = request.token.zip(item_count) else { return false };
         if self.0.len() == self.0.capacity() {
             self.0.retain(|_, limit| now < limit.expires_at);
         }
         let item_count = limit.div_ceil(DECREASE_FACTOR);
         self.0.insert(token.session_id, PageLimit { item_count, expires_at: now + LIMIT_DURATION });
+        item_count < limit && find_limit(request).is_some()
     }
 
     /// Lowers the `limit` of `request` to that of its session.

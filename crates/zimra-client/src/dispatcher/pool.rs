@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, ServerFrame};
+use zimra_protocol::api::{ClientFrame, LinkFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, MonotonicTime, SatelliteId};
 
 use super::round_trip::{MIN_RESPONSE_TIMEOUT, RoundTripEstimator};
@@ -134,6 +134,11 @@ impl Connection {
     fn remove_outstanding(&mut self) {
         self.outstanding_count = self.outstanding_count.saturating_sub(1);
     }
+
+    fn remove_requests(&mut self, count: usize) {
+        self.outstanding_count = self.outstanding_count.saturating_sub(count);
+        self.request_count = self.request_count.saturating_sub(count);
+    }
 }
 
 pub(super) struct Pool<N> {
@@ -152,6 +157,10 @@ impl<N: Network> Pool<N> {
 
     pub(super) fn get_network(&mut self) -> &mut N {
         &mut self.network
+    }
+
+    pub(super) fn read_network(&self) -> &N {
+        &self.network
     }
 
     pub(super) fn defer_connections(&mut self, connect_at: MonotonicTime) {
@@ -202,6 +211,8 @@ impl<N: Network> Pool<N> {
             | ClientFrame::Probe { .. }
             | ClientFrame::AddCredit { .. }
             | ClientFrame::ReportCursor { .. }
+            | ClientFrame::Link(_)
+            | ClientFrame::GetFlow { .. }
             | ClientFrame::Acknowledge => {}
         }
         // Only further samples lower a raised timeout.
@@ -224,6 +235,7 @@ impl<N: Network> Pool<N> {
         let mut status = self.status.lock();
         status.statistics.connection_count += 1;
         status.is_connected = true;
+        status.has_scheduler = self.network.has_scheduler(satellite);
     }
 
     pub(super) fn record_frame(
@@ -239,9 +251,8 @@ impl<N: Network> Pool<N> {
         let proof_end = now + get_announced_overload(frame);
         let succeeded_at = is_proof_of_service(frame).then_some(proof_end);
         connection.succeeded_at = succeeded_at.max(connection.succeeded_at);
-        if let ServerFrame::Response { .. } = frame {
-            connection.remove_outstanding();
-            connection.request_count = connection.request_count.saturating_sub(1);
+        if let ServerFrame::Response { .. } | ServerFrame::Link(LinkFrame::Dropped { .. }) = frame {
+            connection.remove_requests(1);
         }
         if is_proof_of_requests(frame) {
             connection.responded_at = connection.responded_at.max(Some(proof_end));
@@ -350,6 +361,7 @@ impl<N: Network> Pool<N> {
         }
         let mut timeout = NEVER;
         for connection in &mut self.connections {
+            connection.remove_requests(self.network.take_dropped_count(connection.satellite));
             let is_due = connection.get_timeout(self.connect_at) <= now;
             match connection.state {
                 State::Requested if is_due => {
@@ -425,6 +437,7 @@ fn is_proof_of_service(frame: &ServerFrame) -> bool {
     match frame {
         ServerFrame::Response { result: Ok(_), .. }
         | ServerFrame::Events { .. }
+        | ServerFrame::Link(LinkFrame::Fragment { .. })
         | ServerFrame::Serving => true,
         ServerFrame::Response { result: Err(error), .. }
         | ServerFrame::StreamClosed { error, .. } => error.code == ErrorCode::Overloaded,
@@ -433,6 +446,8 @@ fn is_proof_of_service(frame: &ServerFrame) -> bool {
         | ServerFrame::LeaseReleased
         | ServerFrame::SlowLink
         | ServerFrame::Timing { .. }
+        | ServerFrame::Link(_)
+        | ServerFrame::Flow { .. }
         | ServerFrame::AcknowledgementRequest => false,
     }
 }

@@ -3,20 +3,24 @@
 //! A write is reported as refused only if every attempt that was transmitted came back with an
 //! error that says that nothing was written. Otherwise its outcome is unknown.
 
+mod link;
+
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, MediaRequest, Operation, Request, RequestTiming, Response};
+use zimra_protocol::api::{
+    ClientFrame, FrameId, MediaRequest, Operation, Request, RequestTiming, Response,
+};
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, SatelliteId, Token, WorkClass, codec};
 
 use super::credit::{Credit, Waiter};
 use super::pool::{STALL_THRESHOLD, Work};
-use super::round_trip::{MAX_QUEUE_DELAY, MIN_RESPONSE_TIMEOUT};
+use super::round_trip::MIN_RESPONSE_TIMEOUT;
 use super::{Context, NEVER, Network, RECONNECT_DELAY, ReplySender, backoff};
 use crate::{AttemptTrace, Client, RetryTrace};
 
-/// A smaller write fits in one packet, so its hedge adds little to the queue of a link.
-const LARGE_WRITE_BYTES: usize = 1024;
+/// A slower result is followed by a ping, which measures the round trip again.
+const SLOW_RESULT_THRESHOLD: Duration = Duration::from_millis(500);
 /// Connections that share one slow link differ by less than this factor.
 const SLOW_CONNECTION_FACTOR: u32 = 4;
 /// Longer than a round trip over the longest route. With a probe, shorter than an election.
@@ -58,6 +62,7 @@ struct Attempt {
 }
 
 pub(super) struct PendingRequest<R> {
+    id: FrameId,
     frame: ClientFrame,
     reply: R,
     is_write: bool,
@@ -75,6 +80,7 @@ pub(super) struct PendingRequest<R> {
     is_probed: bool,
     is_behind_partial_reply: bool,
     started_at: MonotonicTime,
+    timeout: Duration,
     deadline: MonotonicTime,
     next_attempt_at: MonotonicTime,
     /// The end of the current backoff.
@@ -104,12 +110,14 @@ impl<R: ReplySender> PendingRequest<R> {
             hashes_password: operation.hashes_password(),
             transfers_part: operation.transfers_part(),
             class: operation.get_work_class(),
-            // A transfer has a window of its own.
+            // An account has few unanswered parts.
             needs_credit: !operation.transfers_part(),
             has_drawn_from_reserve: false,
             timer_at: NEVER,
             is_probed: false,
             is_behind_partial_reply: false,
+            id: FrameId(id),
+            timeout: deadline - now,
             frame: ClientFrame::Request { id, request, elapsed_ms: 0 },
             reply,
             started_at: now,
@@ -163,22 +171,8 @@ impl<R: ReplySender> PendingRequest<R> {
             && self.list_active_satellites().all(is_slow)
     }
 
-    /// Returns whether an answer at `now` must have waited outside its satellite, which has a timeout.
-    pub(super) fn is_answer_late(&self, now: MonotonicTime) -> bool {
-        now - self.started_at > OVERLOADED_RETRY_PERIOD && !self.transfers_part
-    }
-
     pub(super) fn is_write(&self) -> bool {
         self.is_write
-    }
-
-    /// Returns whether this is a large write that may still be in the queue of a link. That looks like
-    /// a stalled satellite, because the probe waits behind it, and a copy would prolong the queue.
-    pub(super) fn may_be_uploading<N: Network>(&self, context: &Context<N>) -> bool {
-        let is_congested = |it| context.pool.get_estimator(it).is_link_congested();
-        self.is_write
-            && self.list_active_satellites().any(is_congested)
-            && codec::measure_size(&self.frame) > LARGE_WRITE_BYTES
     }
 
     /// Returns whether this is a write whose first answer would be late if its hedge waited longer.
@@ -486,34 +480,21 @@ impl<R: ReplySender> PendingRequest<R> {
                 context.pool.mark_unresponsive(earlier.satellite);
             }
         }
-        if context.now.monotonic - self.started_at > MAX_QUEUE_DELAY {
+        if context.now.monotonic - self.started_at > SLOW_RESULT_THRESHOLD {
             context.pool.send_ping(satellite, context.now.monotonic);
         }
         if self.has_drawn_from_reserve {
             context.credit.return_to_reserve();
         }
+        context.end_transfer(self.id, self.attempts.len() > 1);
         let is_ambiguous = self.may_be_saved_by_other_attempt();
         let result = result.map_err(|error| qualify_refusal(error, is_ambiguous));
         self.reply.send_reply((result, self.trace));
     }
 
-    /// Records that this request has expired, in case its reply is still on a slow link.
-    pub(super) fn record_timeout<N: Network>(&mut self, context: &mut Context<N>) {
-        let now = context.now.monotonic;
-        if now < self.deadline {
-            // It was cancelled or refused.
-            return;
-        }
-        let may_be_downloading =
-            self.list_active_satellites().any(|it| context.pool.get_slow_rate(it, now).is_some());
-        let ClientFrame::Request { request, .. } = &mut self.frame else { return };
-        if may_be_downloading {
-            context.page_limits.record_timeout(request, now);
-        }
-    }
-
-    pub(super) fn send_timeout_error(self) {
-        let timeout_ms = (self.deadline - self.started_at).as_millis();
+    pub(super) fn send_timeout_error<N: Network>(mut self, context: &mut Context<N>) {
+        self.leave_link(context);
+        let timeout_ms = self.timeout.as_millis();
         let error = if self.may_store_data() && self.transmission_count > self.refusal_count {
             let detail = format!(
                 "the write was not confirmed within {timeout_ms} ms and may have been saved; \

@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use zimra_protocol::api::{Request, RequestTiming, Response};
+use zimra_protocol::api::{FrameId, Request, RequestTiming, Response};
 use zimra_protocol::{Error, MonotonicTime, SatelliteId};
 
 use super::credit::Decision;
@@ -62,6 +62,10 @@ impl<R: ReplySender> Requests<R> {
         self.pending.len()
     }
 
+    pub(super) fn is_pending(&self, id: u64) -> bool {
+        self.pending.contains_key(&id)
+    }
+
     pub(super) fn submit_request<N: Network>(
         &mut self,
         mut request: Request,
@@ -70,7 +74,7 @@ impl<R: ReplySender> Requests<R> {
         context: &mut Context<N>,
     ) {
         context.page_limits.apply_limit(&mut request, context.now.monotonic);
-        let id = context.allocate_frame_id();
+        let id = context.allocate_request_id(&request);
         let mut request = PendingRequest::new(id, request, reply, context.now.monotonic, deadline);
         request.request_attempt(context);
         self.timers.update_timer(id, &mut request);
@@ -85,21 +89,18 @@ impl<R: ReplySender> Requests<R> {
         context: &mut Context<N>,
     ) {
         let now = context.now.monotonic;
-        let is_congested = context.pool.get_estimator(satellite).is_link_congested();
-        if is_congested && self.pending.get(&id).is_none_or(|it| it.is_answer_late(now)) {
-            context.credit.record_link_congestion(now);
-        }
         let Entry::Occupied(mut entry) = self.pending.entry(id) else {
+            context.handle_unexpected_input(FrameId(id));
             // The result is late, possibly because of a queue on the link.
             return context.pool.send_ping(satellite, now);
         };
         let request = entry.get_mut();
-        context.credit.record_answer(request.class, result.as_ref().err(), is_congested, now);
+        context.credit.record_answer(request.class, result.as_ref().err(), now);
         match result {
             Err(error) if !request.is_result(&error) => {
                 request.handle_retryable_error(satellite, error, context);
                 if request.is_expired(now) {
-                    entry.remove().send_timeout_error();
+                    entry.remove().send_timeout_error(context);
                 } else {
                     self.timers.update_timer(id, request);
                 }
@@ -182,9 +183,9 @@ impl<R: ReplySender> Requests<R> {
     fn handle_timeout<N: Network>(&mut self, id: u64, context: &mut Context<N>) {
         let Entry::Occupied(mut entry) = self.pending.entry(id) else { return };
         let (request, now) = (entry.get_mut(), context.now.monotonic);
+        request.extend_deadline(context);
         if request.is_expired(now) {
-            request.record_timeout(context);
-            return entry.remove().send_timeout_error();
+            return entry.remove().send_timeout_error(context);
         }
         if request.get_timeout() <= now {
             match request.count_viable_attempts(context) {
@@ -224,7 +225,7 @@ impl<R: ReplySender> Requests<R> {
                 }
             }
             if request.is_expired(now) {
-                entry.remove().send_timeout_error();
+                entry.remove().send_timeout_error(context);
             } else {
                 context.credit.keep_waiter(waiter);
             }
@@ -250,7 +251,7 @@ fn prepare_hedge<R: ReplySender, N: Network>(
     context: &mut Context<N>,
 ) -> bool {
     let (now, is_within_limit) = (context.now.monotonic, hedged_count < MAX_HEDGED_REQUESTS);
-    if request.may_be_uploading(context) {
+    if request.wait_for_link(context) {
         request.postpone_hedge(now, false);
         return false;
     }

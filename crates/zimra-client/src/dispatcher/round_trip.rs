@@ -8,8 +8,8 @@ use std::time::Duration;
 use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::ServerFrame;
 
-/// The longest queue on a link. The replies to writes share it, and must still be in time.
-pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// A satellite drops the pings that a blocked worker has not taken, so one of this age is repeated.
+const LOST_PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time after which TCP resends a lost packet, which holds up all frames behind it.
 pub(super) const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Leaves a write that waits for a failed satellite the time for its hedge.
@@ -26,10 +26,6 @@ pub(super) struct RoundTripEstimator {
     ping_sent_at: Option<MonotonicTime>,
     next_ping_at: MonotonicTime,
     is_ping_sampled: bool,
-    /// The first result or event after the unanswered ping's pong was due.
-    first_late_input_at: Option<MonotonicTime>,
-    /// For how long other input kept arriving ahead of the last pong, after that was due.
-    queue_delay: Duration,
 }
 
 impl RoundTripEstimator {
@@ -39,9 +35,10 @@ impl RoundTripEstimator {
         Self { latest: round_trip, smoothed: round_trip, minimum: round_trip, ..Self::default() }
     }
 
-    /// Returns whether to send a ping, which is so unless the last one is unanswered or recent.
+    /// Returns whether to send a ping, which is so unless the last one is recent or may still be answered.
     pub(super) fn try_start_ping(&mut self, now: MonotonicTime) -> bool {
-        let is_due = self.ping_sent_at.is_none() && now >= self.next_ping_at;
+        let is_due = self.ping_sent_at.is_none_or(|it| now - it >= LOST_PING_TIMEOUT)
+            && now >= self.next_ping_at;
         if is_due {
             (self.ping_sent_at, self.next_ping_at) = (Some(now), now + self.get_response_timeout());
         }
@@ -52,8 +49,7 @@ impl RoundTripEstimator {
         self.ping_sent_at.is_some()
     }
 
-    /// Records a `frame`, or with `None` a part of one. The silence after a ping is a sample of the round trip. Unlike
-    /// silence, which may be a pause, input that then keeps arriving ahead of the pong shows a queue.
+    /// Records a `frame`, or with `None` a part of one. The silence after a ping is a sample of the round trip.
     pub(super) fn record_input(&mut self, frame: Option<&ServerFrame>, now: MonotonicTime) {
         let Some(sent_at) = self.ping_sent_at else { return };
         let (elapsed, is_pong) = (now - sent_at, matches!(frame, Some(ServerFrame::Pong)));
@@ -66,17 +62,9 @@ impl RoundTripEstimator {
             self.smoothed = (7 * self.smoothed + elapsed) / 8;
         }
         if is_pong {
-            (self.ping_sent_at, self.first_late_input_at) = (None, None);
+            self.ping_sent_at = None;
             self.minimum = self.minimum.min(elapsed);
-            self.queue_delay = self.queue_delay.min(elapsed - self.minimum);
-        } else if !matches!(frame, Some(ServerFrame::Serving)) {
-            let first_input_at = *self.first_late_input_at.get_or_insert(now);
-            self.queue_delay = self.queue_delay.max(now - first_input_at);
         }
-    }
-
-    pub(super) fn is_link_congested(&self) -> bool {
-        self.queue_delay > MAX_QUEUE_DELAY
     }
 
     pub(super) fn get_round_trip(&self) -> Duration {

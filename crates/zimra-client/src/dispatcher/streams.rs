@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use zimra_protocol::api::{ClientFrame, Event, EventBody};
+use zimra_protocol::api::{ClientFrame, Event, EventBody, TrafficClass};
 use zimra_protocol::limits::check_stream_count;
 use zimra_protocol::{AccountId, Cursor, Error, ErrorCode, MonotonicTime, SatelliteId, Token};
 
@@ -124,7 +124,7 @@ impl Stream {
             self.failed_satellites.clear();
             context.router.get_primary()
         });
-        let id = context.allocate_frame_id();
+        let id = context.allocate_frame_id(TrafficClass::Stream, Some(self.token));
         keys.insert(id, key);
         // The first frame is followed by the credit of any larger window.
         let credit_bytes = self.batches.count_free_bytes(MIN_WINDOW_BYTES) as i64;
@@ -296,6 +296,10 @@ impl Streams {
         stream.subscribe(key, &mut self.keys, context);
         self.scan_at = self.scan_at.min(stream.get_timeout());
         self.streams.insert(key, stream);
+    }
+
+    pub(super) fn is_subscribed(&self, id: u64) -> bool {
+        self.keys.contains_key(&id)
     }
 
     pub(super) fn report_cursor<N: Network>(

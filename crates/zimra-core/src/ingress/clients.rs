@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use rustc_hash::FxHashMap;
 use zimra_protocol::admin::WriteStage;
-use zimra_protocol::api::{ClientFrame, Request, RequestTiming, Response, ServerFrame};
+use zimra_protocol::api::{ClientFrame, Flow, Request, RequestTiming, Response, ServerFrame};
 use zimra_protocol::{CellId, Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_replication::ReadTicket;
 use zimra_service::{
@@ -165,6 +165,14 @@ impl Clients {
                 }
             }
             ClientFrame::Acknowledge => window.handle_acknowledgement(),
+            ClientFrame::Link(_) => {}
+            ClientFrame::GetFlow { session_id } => {
+                let cipher = self.context.service.get_cipher();
+                if let Some(session) = cipher.decrypt_session(session_id) {
+                    let flow = Flow::from_id(cipher.encrypt_account(session.account).0);
+                    worker.send_to_client(connection, ServerFrame::Flow { session_id, flow });
+                }
+            }
             ClientFrame::Ping => worker.send_to_client(connection, ServerFrame::Pong),
             ClientFrame::Probe { token } => {
                 let cell = self.context.service.find_token_cell(&token);

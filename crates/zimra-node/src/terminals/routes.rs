@@ -101,6 +101,7 @@ impl Routes {
                     }
                     ClientFrame::WatchLease { cell } => select_worker(*cell),
                     ClientFrame::Acknowledge => route.acknowledgement_workers.pop_front(),
+                    ClientFrame::Link(_) | ClientFrame::GetFlow { .. } => None,
                     // A worker ignores the id of a stream that it does not have.
                     ClientFrame::Ping
                     | ClientFrame::Unsubscribe { .. }

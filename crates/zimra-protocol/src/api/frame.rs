@@ -4,13 +4,17 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccountRequest, AccountSummary, Conversation, ConversationRequest, Credentials, Event,
-    FeedPage, FileBytes, LikeChange, Media, MediaRequest, Message, NotificationPage, Page, Post,
-    PostRequest, Profile, PushStatus, Receipt, Recovery, SessionInfo, Settings, SyncPage, Upload,
+    FeedPage, FileBytes, Flow, LikeChange, LinkFrame, Media, MediaRequest, Message,
+    NotificationPage, Page, Post, PostRequest, Profile, PushStatus, Receipt, Recovery, SessionInfo,
+    Settings, SyncPage, Upload,
 };
 use crate::codec::Encoded;
-use crate::{AccountId, CellId, Cursor, Error, IdempotencyKey, RecoveryCode, Token, WorkClass};
+use crate::{
+    AccountId, CellId, Cursor, Error, IdempotencyKey, RecoveryCode, SessionId, Token, WorkClass,
+};
 
-/// A frame from a client. The client chooses each `id`, uniquely within the connection.
+/// A frame from a client. The client chooses each `id`, uniquely within the connection. One that
+/// sends [`Self::Link`] builds it as a [`super::FrameId`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum ClientFrame {
@@ -47,12 +51,23 @@ pub enum ClientFrame {
     /// Precedes the last [`Self::Unsubscribe`] of a stream, whose reader may lack the events after `cursor`.
     /// Those get a push.
     ReportCursor { id: u64, cursor: Cursor },
+    /// Only the transport reads it.
+    Link(LinkFrame),
+    /// Asks for a [`ServerFrame::Flow`], if the id is valid. It waits in no queue.
+    GetFlow { session_id: SessionId },
+}
+
+impl From<LinkFrame> for ClientFrame {
+    fn from(frame: LinkFrame) -> Self {
+        Self::Link(frame)
+    }
 }
 
 impl ClientFrame {
     /// Returns whether a satellite of `release` decodes the frame. It needs none that it does not.
     pub fn is_supported_by(&self, release: u32) -> bool {
-        release >= 7 || !matches!(self, Self::ReportCursor { .. })
+        release >= 7
+            || !matches!(self, Self::ReportCursor { .. } | Self::Link(_) | Self::GetFlow { .. })
     }
 }
 
@@ -63,7 +78,8 @@ pub enum ServerFrame {
     /// The result of a request.
     Response { id: u64, result: Result<Response, Error> },
     /// The next events of a stream, and the cursor that resumes after them. The first frame of a
-    /// stream waits for no new event, and only it has `account_id`. A stream continues across
+    /// stream waits for no new event, and only it has `account_id`. From release 7 on, it has no events.
+    /// A stream continues across
     /// handoffs. A later frame without events reports progress through changes that have none.
     Events { id: u64, events: Vec<Event>, cursor: Cursor, account_id: Option<AccountId> },
     /// A stream has ended. The client may subscribe again if the error is retryable.
@@ -84,6 +100,16 @@ pub enum ServerFrame {
     SlowLink,
     /// Precedes the [`Self::Response`] to a request that has taken [`RequestTiming::THRESHOLD`] or longer.
     Timing { id: u64, timing: RequestTiming },
+    /// Only the transport sends it.
+    Link(LinkFrame),
+    /// The flow of the session's account.
+    Flow { session_id: SessionId, flow: Flow },
+}
+
+impl From<LinkFrame> for ServerFrame {
+    fn from(frame: LinkFrame) -> Self {
+        Self::Link(frame)
+    }
 }
 
 /// Where a request spent its time on the satellite that received it.

@@ -10,6 +10,7 @@ mod earlier_clients;
 mod engagement;
 mod export;
 mod frame;
+mod link;
 mod media;
 mod post;
 mod push;
@@ -29,6 +30,7 @@ pub use conversation::{
 pub use engagement::{LikeChange, Notification, NotificationKind, NotificationPage, PostCounts};
 pub use export::{ExportCursor, ExportPage, ExportedAccount, ExportedPost};
 pub use frame::{ClientFrame, Operation, Request, RequestTiming, Response, ServerFrame};
+pub use link::{Flow, FragmentPosition, FrameId, LinkFrame, TrafficClass};
 pub use media::{
     Attachment, FileBytes, FileDescriptor, Media, MediaPurpose, MediaRequest, MediaType, Upload,
 };

@@ -145,9 +145,14 @@ async fn run_stream(
                 // The first frame confirms the subscription, and needs no credit.
                 (events, position, is_full) = (Vec::new(), start, true);
             }
-            if !events.is_empty() || poll.is_first {
+            if poll.is_first {
+                // The confirmation has no events, so it arrives in time on any link.
+                let start = poll.subscription.position.filter(|_| !events.is_empty());
+                Box::pin(sink.send_frame(Vec::new(), start.unwrap_or(position), true)).await;
+            }
+            if !events.is_empty() {
                 let event_count = events.len();
-                let size_bytes = sink.send_frame(events, position, poll.is_first).await;
+                let size_bytes = sink.send_frame(events, position, false).await;
                 if is_full {
                     limit = limit.adapt(event_count, size_bytes, Duration::ZERO, Duration::ZERO);
                 }

@@ -85,19 +85,37 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
     /// Queues `frame`. After `FrameTooLarge` or `QueueFull` the frame was not sent, and the
     /// connection remains usable.
     pub fn send(&mut self, frame: &S) -> Result<(), TransportError> {
-        let queued_bytes = self.outbound.count_bytes();
+        let limit_bytes = self.send_limit_bytes;
+        self.check_capacity()?;
+        self.append_output(|output| append_frame(output, frame, limit_bytes))
+    }
+
+    pub(super) fn check_capacity(&self) -> Result<(), TransportError> {
         if self.has_write_failed {
             return Err(TransportError::Closed);
-        } else if queued_bytes >= MAX_QUEUED_BYTES {
+        } else if self.outbound.count_bytes() >= MAX_QUEUED_BYTES {
             return Err(TransportError::QueueFull);
         }
-        append_frame(&mut self.outbound.bytes, frame, self.send_limit_bytes)?;
+        Ok(())
+    }
+
+    /// Queues the frames that `append` adds to its argument.
+    pub(super) fn append_output<T>(&mut self, append: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        let queued_bytes = self.outbound.count_bytes();
+        let result = append(&mut self.outbound.bytes);
         let length_bytes = self.outbound.count_bytes() - queued_bytes;
+        if length_bytes == 0 {
+            return result;
+        }
         let now = Instant::now();
         let departure = self.batches.schedule_departure(now);
         let arrival = self.sample_arrival(departure.unwrap_or(now), length_bytes);
         self.outbound.schedule_arrival(length_bytes, arrival.or(departure));
-        Ok(())
+        result
+    }
+
+    pub(super) fn set_record_bytes(&mut self, size_bytes: usize) {
+        self.stream.session.max_record_bytes = size_bytes;
     }
 
     /// Writes queued frames until it can return the next received one. Any error ends the
@@ -156,13 +174,22 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
 
     /// Returns the next received frame. Any error ends the connection.
     pub fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<R, TransportError>> {
+        self.poll_sized_frame(context).map_ok(|(frame, _)| frame)
+    }
+
+    /// Also returns the frame's size with its length.
+    pub(super) fn poll_sized_frame(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(R, usize), TransportError>> {
         loop {
             let arrived = self.inbound.get_arrived_bytes();
             let mut remainder = arrived;
             if let Some(content) = take_frame(&mut remainder, MAX_FRAME_BYTES)? {
-                let frame = codec::decode(content)?;
-                self.inbound.consume_bytes(arrived.len() - remainder.len());
-                return Poll::Ready(Ok(frame));
+                let (frame, size_bytes) =
+                    (codec::decode(content)?, arrived.len() - remainder.len());
+                self.inbound.consume_bytes(size_bytes);
+                return Poll::Ready(Ok((frame, size_bytes)));
             }
             if let Some(error) = self.read_error.take_if(|_| self.inbound.get_timeout().is_none()) {
                 return Poll::Ready(Err(*error));
@@ -188,6 +215,11 @@ impl<S: Serialize, R: DeserializeOwned> Connection<S, R> {
     /// Returns whether a pending [`Self::poll_frame`] waits for the rest of a frame or TLS record.
     pub fn has_partial_frame(&self) -> bool {
         !self.inbound.get_arrived_bytes().is_empty() || self.stream.count_input_bytes() > 0
+    }
+
+    /// Returns the size of the part of a frame that has arrived.
+    pub(super) fn count_partial_bytes(&self) -> usize {
+        self.inbound.get_arrived_bytes().len()
     }
 
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {

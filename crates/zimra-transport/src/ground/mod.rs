@@ -9,7 +9,9 @@ mod connection;
 mod connector;
 mod link;
 mod link_buffer;
+mod scheduled_connection;
 mod tls_stream;
 
 pub use connection::Connection;
 pub use connector::{AdminConnection, Connector, TerminalConnection};
+pub use scheduled_connection::ScheduledConnection;

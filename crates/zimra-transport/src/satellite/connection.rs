@@ -8,7 +8,7 @@ use std::time::Duration;
 use zimra_protocol::admin::AdminFrame;
 use zimra_protocol::api::ClientFrame;
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
-use zimra_protocol::{CellId, MonotonicTime, SatelliteId, Slot, Timestamp, codec};
+use zimra_protocol::{CellId, MonotonicTime, Now, SatelliteId, Slot, Timestamp, codec};
 
 use super::Network;
 use super::admission::check_hello;
@@ -16,9 +16,9 @@ use super::fragment::{MAX_FRAGMENT_BYTES, PeerFrame, Reassembler};
 use super::poller::Registration;
 use super::stream::Stream;
 use crate::emulation::RemoteClock;
-use crate::frame::{append_frame, take_frame};
+use crate::frame::{LENGTH_BYTES, append_frame, take_frame};
 use crate::handshake::{Greeting, Hello, HelloReply, MAX_HELLO_BYTES, Origin};
-use crate::{Refusal, Role, Service, TransportError};
+use crate::{Refusal, Role, SatelliteScheduler, Service, TransportError};
 
 /// A connection of one endpoint. Ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,6 +55,8 @@ pub(super) struct Connection {
     pub(super) stream: Stream,
     pub(super) registration: Registration,
     pub(super) state: State,
+    /// Of a terminal.
+    pub(super) scheduler: SatelliteScheduler,
     /// Whether the remote end has shown the admin certificate.
     pub(super) is_admin: bool,
     /// Of a connected peer.
@@ -86,6 +88,7 @@ impl Connection {
             stream,
             registration: Registration::default(),
             state,
+            scheduler: SatelliteScheduler::default(),
             is_admin: false,
             peer_identity: Slot::default(),
             deadline: None,
@@ -110,6 +113,16 @@ impl Connection {
         }
     }
 
+    /// Returns the size of the frames that the socket has not taken.
+    pub(super) fn count_unsent_bytes(&self) -> usize {
+        self.stream.count_unsent_bytes() + self.scheduler.count_queued_bytes()
+    }
+
+    /// Returns the memory that a client holds by being slow.
+    pub(super) fn count_blocked_bytes(&self) -> usize {
+        self.count_unsent_bytes() + self.scheduler.count_buffered_bytes()
+    }
+
     /// Adds this connection's `id` to `writable`, unless it is there or its socket is full.
     pub(super) fn queue_for_write(
         &mut self,
@@ -127,7 +140,7 @@ impl Connection {
         &mut self,
         network: &Network,
         service: Service,
-        time: Timestamp,
+        now: Now,
         received: &mut Vec<Received>,
     ) -> Result<(), TransportError> {
         let mut decoded_bytes = 0;
@@ -137,7 +150,13 @@ impl Connection {
             decoded_bytes = self.stream.input.len() - input.len();
             match &mut self.state {
                 State::Terminal(_) => {
-                    let frame = codec::decode(frame)?;
+                    let (size_bytes, frame) = (LENGTH_BYTES + frame.len(), codec::decode(frame)?);
+                    let output = &mut self.stream.output;
+                    let frame =
+                        self.scheduler.handle_frame(frame, size_bytes, now.monotonic, output)?;
+                    let Some(frame) = frame.filter(|it| !matches!(it, ClientFrame::Link(_))) else {
+                        continue;
+                    };
                     if let ClientFrame::Request { .. } = frame {
                         self.unanswered_request_count =
                             self.unanswered_request_count.saturating_add(1);
@@ -163,11 +182,16 @@ impl Connection {
                 }
                 &mut State::Accepting(address) => {
                     let hello = codec::decode(frame)?;
-                    received.push(self.answer_hello(network, service, time, address, hello)?);
+                    received.push(self.answer_hello(network, service, now.wall, address, hello)?);
                 }
             }
         }
         self.stream.consume_input(decoded_bytes);
+        if let State::Terminal(_) = self.state {
+            let Stream { input, output, tls, .. } = &mut self.stream;
+            self.scheduler.finish_input(input.len(), now.monotonic, output);
+            tls.max_record_bytes = self.scheduler.get_record_bytes();
+        }
         Ok(())
     }
 

@@ -98,6 +98,8 @@ pub(crate) struct Session {
     remote_certificate: Option<CertificateDer<'static>>,
     /// That wire version, or 0.
     pub(crate) release: u32,
+    /// The most plaintext of a record that it sends, if that is below the limit of TLS.
+    pub(crate) max_record_bytes: usize,
 }
 
 impl Session {
@@ -116,7 +118,12 @@ impl Session {
     fn start_handshake(side: Side, output: &mut Vec<u8>) -> Result<Self, Error> {
         let mut handshake = Box::new(Handshake { side, input: Vec::new() });
         handshake.process_input(output)?;
-        Ok(Self { state: State::Handshaking(handshake), remote_certificate: None, release: 0 })
+        Ok(Self {
+            state: State::Handshaking(handshake),
+            remote_certificate: None,
+            release: 0,
+            max_record_bytes: usize::MAX,
+        })
     }
 
     pub(crate) fn is_established(&self) -> bool {
@@ -180,7 +187,10 @@ impl Session {
 
     /// Appends the records of `plaintext` to `output`. Returns false unless the session is established.
     pub(crate) fn encrypt_bytes(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> bool {
-        self.get_record_layer().map(|records| records.encrypt_bytes(plaintext, output)).is_some()
+        let parts = plaintext.chunks(self.max_record_bytes);
+        let Some(records) = self.get_record_layer() else { return false };
+        parts.for_each(|part| records.encrypt_bytes(part, output));
+        true
     }
 
     /// Appends the announcement that this end sends nothing more to `output`.

@@ -9,7 +9,7 @@ use serde_json::json;
 use zimra_protocol::limits::MAX_TEXT_BYTES;
 
 use crate::events::EventReader;
-use crate::harness::{Environment, LAGOS, SATELLITE_COUNT, copy_directory};
+use crate::harness::{Environment, LAGOS, SATELLITE_COUNT, copy_directory, wait_until};
 use crate::http::{User, get_text, read_json};
 
 const PACKET_BYTES: usize = 1400;
@@ -86,4 +86,41 @@ fn original_that_outlasts_its_timeout_does_not_look_deleted() {
     let path = format!("/v1/posts/{}?expand=true", get_text(&repost, "post_id"));
     let body = read_json(&mut user.send_raw_request("GET", &path, &[], ""));
     assert!(body["status"] == 503 || body["original"]["text"] == post["text"], "{body}");
+}
+
+#[test]
+fn stream_opens_although_its_backlog_outlasts_the_timeout() {
+    let environment = Environment::new();
+    let cluster = environment.start_cluster("--time-scale 0.001");
+    let mut user = User::sign_up(&cluster, "ada");
+    let group = user.post("/v1/conversations", "0", json!({"member_ids": [], "title": "a"}));
+    let query = format!("?since={}", get_text(&user.get("/v1/conversations"), "since_cursor"));
+    let path = format!("/v1/conversations/{}/messages", get_text(&group, "conversation_id"));
+    let text = "a".repeat(MAX_TEXT_BYTES);
+    user.post(&path, "1", json!({"text": text}));
+    let proxy = start_proxy(&environment);
+    let terminal = proxy.start_terminal(LAGOS);
+    user.set_terminal(&terminal);
+    assert_eq!(EventReader::open(&user, &query, &[]).read_event("message")["text"], text);
+}
+
+#[test]
+fn export_that_outlasts_its_timeout_loads_at_a_repeat() {
+    let environment = Environment::new();
+    let cluster = environment.start_cluster("--time-scale 0.001");
+    let mut user = User::sign_up(&cluster, "ada");
+    let text = "a".repeat(MAX_TEXT_BYTES);
+    user.post("/v1/posts", "0", json!({"text": text}));
+    user.post("/v1/posts", "1", json!({"text": text}));
+    let proxy = start_proxy(&environment);
+    let terminal = proxy.start_terminal(LAGOS);
+    user.set_terminal(&terminal);
+    let mut path = "/v1/accounts/me/export".to_owned();
+    wait_until("the page of posts has loaded", || {
+        let page = read_json(&mut user.send_raw_request("GET", &path, &[], ""));
+        if let Some(cursor) = page["next_cursor"].as_str() {
+            path = format!("/v1/accounts/me/export?cursor={cursor}");
+        }
+        page["posts"][1]["text"] == text
+    });
 }

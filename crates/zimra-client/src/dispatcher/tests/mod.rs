@@ -5,6 +5,8 @@ mod failover;
 mod harness;
 mod network;
 mod retries;
+mod scheduled_links;
+mod scheduled_network;
 mod slow_links;
 mod streams;
 mod time_limits;

@@ -170,7 +170,9 @@ impl MockNetwork {
             id,
             events,
             cursor,
-            account_id: Some(AccountId([if self.has_many_accounts { id as u8 } else { 3 }; 16])),
+            account_id: Some(AccountId(
+                u128::from(if self.has_many_accounts { id } else { 3 }).to_le_bytes(),
+            )),
         };
         self.queue_input(ROUND_TRIP_MS + self.batch_ms, satellite, Input::Frame(frame));
     }
@@ -269,7 +271,7 @@ impl Network for MockNetwork {
                     *credit += i64::from(credit_bytes);
                 }
             }
-            ClientFrame::Acknowledge => {}
+            ClientFrame::Acknowledge | ClientFrame::Link(_) | ClientFrame::GetFlow { .. } => {}
             ClientFrame::Probe { .. } => {
                 if self.get_behaviour(satellite) == Behaviour::Healthy
                     && self.elected_at_ms <= self.now_ms

@@ -1,12 +1,16 @@
-//! Requests and replies whose transfer takes a large part of their timeout.
+//! Requests and replies whose transfer takes a large part of their timeout, on a connection without a scheduler.
+
+use std::time::Duration;
 
 use tokio::sync::oneshot;
+use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::{Operation, PostRequest, SyncPosition};
 
 use super::harness::{Harness, TIMEOUT};
 use super::network::Behaviour;
 use crate::Client;
-use crate::dispatcher::{Command, Reply};
+use crate::dispatcher::Reply;
+use crate::dispatcher::round_trip::RoundTripEstimator;
 
 /// Asks for a feed page of `limit` posts, and returns the `limit` that the satellite gets.
 fn request_feed(harness: &mut Harness, limit: u32, is_reply_slow: bool) -> u32 {
@@ -53,26 +57,6 @@ fn submit_feed_load(harness: &mut Harness) -> oneshot::Receiver<Reply> {
 }
 
 #[test]
-fn burst_of_reads_ends_on_a_half_used_link_although_failed_ones_are_repeated() {
-    let harness = &mut Harness::start(0);
-    harness.get_network().download_ms = 100;
-    let mut receivers = Vec::from_iter((0..200).map(|_| submit_feed_load(harness)));
-    for _ in 0..500 {
-        receivers.push(submit_feed_load(harness));
-        harness.run_for(200);
-        receivers.retain_mut(|receiver| {
-            match receiver.try_recv() {
-                Ok((Ok(_), _)) => return false,
-                Ok((Err(_), _)) => *receiver = submit_feed_load(harness),
-                Err(_) => {}
-            }
-            true
-        });
-    }
-    assert_eq!(receivers.len(), 0, "reads still fail 100 s after the burst");
-}
-
-#[test]
 fn one_late_reply_delays_neither_a_burst_of_reads_nor_their_failover() {
     for (behaviour, timeout_ms) in [(Behaviour::Healthy, 200), (Behaviour::Paused, 1000)] {
         let harness = &mut Harness::start(0);
@@ -92,43 +76,6 @@ fn submit_long_post(harness: &mut Harness) -> oneshot::Receiver<Reply> {
     let operation =
         PostRequest::CreatePost { text: "a".repeat(8000), reply_to: None, attachments: Vec::new() };
     harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT)
-}
-
-#[test]
-fn burst_of_large_writes_ends_on_a_half_used_link() {
-    let harness = &mut Harness::start(0);
-    harness.get_network().upload_ms = 500;
-    let _burst = [(); 4].map(|()| submit_long_post(harness));
-    let mut receivers = [(); 40].map(|()| {
-        harness.run_for(1000);
-        submit_long_post(harness)
-    });
-    harness.run_for(2000);
-    let errors = receivers[30..].iter_mut().filter_map(|it| it.try_recv().unwrap().0.err());
-    assert_eq!(errors.count(), 0, "writes still fail 30 s after the burst");
-}
-
-#[test]
-#[should_panic(expected = "no repeat is acknowledged")]
-fn write_whose_upload_outlasts_its_timeout_is_acknowledged_at_a_repeat() {
-    let harness = &mut Harness::start(0);
-    harness.get_network().upload_ms = 2100;
-    let mut receiver = submit_long_post(harness);
-    for _ in 0..5 {
-        harness.run_for(8000);
-        if receiver.try_recv().unwrap().0.is_ok() {
-            return;
-        }
-        let request = harness.get_network().requests[0].request.clone();
-        let reply;
-        (reply, receiver) = oneshot::channel();
-        harness.send_command(Command::Execute {
-            request,
-            timeout: Client::DEFAULT_WRITE_TIMEOUT,
-            reply,
-        });
-    }
-    panic!("no repeat is acknowledged");
 }
 
 #[test]
@@ -195,14 +142,8 @@ fn cancelled_read_shortens_no_page() {
 }
 
 #[test]
-#[should_panic(expected = "the write waits behind the page")]
-fn write_behind_a_slow_page_is_acknowledged() {
-    let harness = &mut Harness::start(0);
-    harness.get_network().download_ms = 10_000;
-    let _page = submit_feed_load(harness);
-    harness.run_for(100);
-    let operation =
-        PostRequest::CreatePost { text: "short".into(), reply_to: None, attachments: Vec::new() };
-    let receiver = harness.submit_operation(operation.into(), Client::DEFAULT_WRITE_TIMEOUT);
-    harness.wait_for_reply(receiver).0.expect("the write waits behind the page");
+fn lost_ping_is_repeated() {
+    let (mut estimator, now) = (RoundTripEstimator::default(), MonotonicTime(0));
+    let are_sent = [0, 1, 2].map(|it| estimator.try_start_ping(now + Duration::from_secs(it)));
+    assert_eq!(are_sent, [true, false, true]);
 }

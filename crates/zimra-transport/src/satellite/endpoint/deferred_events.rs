@@ -22,7 +22,7 @@ impl Endpoint {
         let may_wait = connection.unanswered_request_count > 0
             && !connection.is_queued_for_write
             && !connection.is_write_blocked
-            && connection.stream.count_unsent_bytes() <= MAX_DEFERRED_BYTES;
+            && connection.count_unsent_bytes() <= MAX_DEFERRED_BYTES;
         if may_wait && connection.deferred_until.is_none() {
             let deadline = crate::read_monotonic_clock() + MAX_EVENT_DELAY;
             connection.deferred_until = Some(deadline);

@@ -216,8 +216,12 @@ impl Endpoint {
         let has_remote_finished = connection.stream.tls.has_remote_finished();
 
         let mut received = mem::take(&mut self.received);
-        let result =
-            connection.decode_input(&self.network, self.service, self.now.wall, &mut received);
+        let output_state = (connection.stream.output.len(), connection.count_blocked_bytes());
+        let result = connection.decode_input(&self.network, self.service, self.now, &mut received);
+        // The scheduler has sent frames, or its memory has to be counted again.
+        if output_state != (connection.stream.output.len(), connection.count_blocked_bytes()) {
+            connection.queue_for_write(id, &mut self.writable);
+        }
         connection.is_queued_for_read = false;
         connection.timed_input_bytes = connection.timed_input_bytes.saturating_sub(byte_count);
         if connection.timed_input_bytes > 0 && byte_count > 0 {

@@ -10,13 +10,14 @@ use zimra_protocol::{Priority, WorkerAddress};
 
 use super::Endpoint;
 use crate::frame::{append_frame, check_length};
+use crate::satellite::connection::Connection;
 use crate::satellite::peer::PeerState;
 use crate::satellite::{ConnectionId, PeerFrame};
 use crate::{TransportError, read_clocks};
 
 /// A client with more unsent output than this is disconnected.
 const MAX_CLIENT_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
-/// Once all clients with full sockets have this much unsent output together, each is disconnected
+/// Once all clients with full sockets or windows have this much unsent output together, each is disconnected
 /// at its next frame.
 const MAX_BLOCKED_BYTES: usize = 256 * 1024 * 1024;
 /// The output for one peer in one turn. Beyond it, frames stay where urgent ones can pass them.
@@ -53,7 +54,10 @@ impl Endpoint {
                 response.adapt_to_release(connection.stream.tls.release, || read_clocks().wall);
             }
         }
-        self.append_client_frame(id, frame);
+        let now = self.now.monotonic;
+        self.append_client_frame(id, |it| {
+            it.scheduler.send_frame(frame, now, &mut it.stream.output)
+        });
         // An application waits for the first frame of a stream.
         if !(matches!(frame, ServerFrame::Events { account_id: None, .. }) && self.defer_events(id))
         {
@@ -61,9 +65,11 @@ impl Endpoint {
         }
     }
 
-    /// Encodes `frame` into the output of a terminal or operator, unless its connection has closed.
+    /// Encodes `frame` into the output of an operator, unless its connection has closed.
     pub fn send_to_client(&mut self, id: ConnectionId, frame: &impl Serialize) {
-        self.append_client_frame(id, frame);
+        self.append_client_frame(id, |it| {
+            append_frame(&mut it.stream.output, frame, MAX_FRAME_BYTES)
+        });
         self.queue_for_write(id);
     }
 
@@ -73,7 +79,11 @@ impl Endpoint {
         }
     }
 
-    fn append_client_frame(&mut self, id: ConnectionId, frame: &impl Serialize) {
+    fn append_client_frame(
+        &mut self,
+        id: ConnectionId,
+        append: impl FnOnce(&mut Connection) -> Result<(), TransportError>,
+    ) {
         if let Some(previous) = self.client_output.last_client.replace(id)
             && previous != id
             && self.client_output.size_bytes >= EARLY_WRITE_THRESHOLD_BYTES
@@ -82,17 +92,16 @@ impl Endpoint {
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let previous_bytes = connection.stream.count_unsent_bytes();
-        if let Err(error) = append_frame(&mut connection.stream.output, frame, MAX_FRAME_BYTES) {
+        if let Err(error) = append(connection) {
             tracing::error!(%error, "cannot send a reply");
             return self.close_connection(id, &error);
         }
-        let (unsent_bytes, is_blocked) =
-            (connection.stream.count_unsent_bytes(), connection.is_write_blocked);
-        self.client_output.size_bytes += unsent_bytes - previous_bytes;
-        if unsent_bytes > MAX_CLIENT_OUTPUT_BYTES {
+        self.client_output.size_bytes += connection.stream.count_unsent_bytes() - previous_bytes;
+        if connection.count_unsent_bytes() > MAX_CLIENT_OUTPUT_BYTES {
             self.close_connection(id, &TransportError::QueueFull);
-        } else if is_blocked {
-            self.set_blocked_bytes(id, unsent_bytes);
+        } else if connection.is_write_blocked {
+            let blocked_bytes = connection.count_blocked_bytes();
+            self.set_blocked_bytes(id, blocked_bytes);
         }
     }
 
@@ -180,13 +189,13 @@ impl Endpoint {
         if has_more {
             connection.queue_for_write(id, &mut self.writable);
         } else if connection.get_peer().is_none() {
-            let unsent_bytes = connection.stream.count_unsent_bytes();
-            self.set_blocked_bytes(id, unsent_bytes);
+            let blocked_bytes = connection.count_blocked_bytes();
+            self.set_blocked_bytes(id, blocked_bytes);
         }
         Ok(())
     }
 
-    /// Records the output that a client's socket did not take, and enforces `MAX_BLOCKED_BYTES`.
+    /// Records the output that a client's socket or window did not take, and enforces `MAX_BLOCKED_BYTES`.
     pub(super) fn set_blocked_bytes(&mut self, id: ConnectionId, unsent_bytes: usize) {
         self.blocked_bytes -= self.blocked_bytes_by_client.remove(&id).unwrap_or(0);
         if self.blocked_bytes + unsent_bytes > MAX_BLOCKED_BYTES {
