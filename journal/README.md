@@ -125,6 +125,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [A machine without idle cores](slowdown.md)
 - [When a whole machine is saturated](saturated-machines.md)
 - [The work that a shortage of CPU time creates](work-that-a-shortage-creates.md)
+- [Light satellites sleep on a saturated machine](sleeping-light-satellites.md)
 - [The 2 s and 10 s limits are missed](missed-time-limits.md)
 - [State without a limit](limits-that-others-exhaust.md)
 

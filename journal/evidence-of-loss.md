@@ -43,7 +43,7 @@ An intermediate build had one retry signal in seed 7, which I did not trace.
 ## Not solved
 
 - **A far satellite that is silent for 220 ms still gets a repeat,** and its follower forwards another. That happens from turns of about 80 ms, and in any longer stall of a host.
-- **A callee's deadline starts when its worker takes the frame,** so a call that has waited in a mailbox can run after its caller has given up.
+- **A callee's deadline omits the wait in a socket.** That in a mailbox [now counts](bugs/forwarded-refusals-and-expired-calls.md).
 - **An impaired worker makes callers avoid its whole satellite** for 9 s.
 - **A relay route starts if the relayed pong merely arrives first.**
 - **Log entries are retransmitted after 50 ms of silence.** That keeps a commit short after a route's outage.

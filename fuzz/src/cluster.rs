@@ -92,7 +92,10 @@ impl Cluster {
 
     /// Queues `frame` for the access satellite, as if its neighbour had sent it.
     pub fn inject_peer_frame(&mut self, frame: Bytes) {
-        self.inputs.push_back((ACCESS_SATELLITE, Input::PeerFrame { from: SatelliteId(1), frame }));
+        self.inputs.push_back((
+            ACCESS_SATELLITE,
+            Input::PeerFrame { from: SatelliteId(1), frame, age: Duration::ZERO },
+        ));
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
@@ -163,7 +166,10 @@ impl Outputs for SatelliteOutputs<'_> {
         peer_frames.push(frame.clone());
         // Like the transport, drop a frame for a satellite that does not exist.
         if usize::from(to.satellite.0) < SETTINGS.0.constellation.get_satellite_count() {
-            inputs.push_back((to.satellite, Input::PeerFrame { from: self.satellite, frame }));
+            inputs.push_back((
+                to.satellite,
+                Input::PeerFrame { from: self.satellite, frame, age: Duration::ZERO },
+            ));
         }
     }
 

@@ -382,6 +382,9 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A deletion was acknowledged before its peers' cells knew of it](deletion-preceded-its-peers-cells.md)
 - [Late and lost deliveries](late-and-lost.md)
 - [One lost packet made a write's answer late](lost-packet-made-an-answer-late.md)
+- [Clients left a satellite that was only slow](clients-left-a-slow-satellite.md)
+- [A forwarded refusal had no delay, and an expired call ran](forwarded-refusals-and-expired-calls.md)
+- [Only a starved worker could answer its writes](starved-worker-answered-late.md)
 - [A newcomer became admin before a founding member](newcomer-promoted-before-founder.md)
 - [A slow cell's writes waited behind its notices (T8)](writes-waited-behind-notices.md)
 - [The bound on received post notices restarted at each tick](relayed-notices-had-no-bound.md)

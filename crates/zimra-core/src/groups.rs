@@ -145,10 +145,17 @@ impl Groups {
     /// Returns whether clients should stay with this holder of `cell`. A lapsed read lease is the first
     /// sign of a cutoff, unless a shortage of CPU time explains it.
     pub(crate) fn is_serving(&self, cell: CellId) -> bool {
-        let is_slow = !self.worker.slowdown.get().estimate_queue_delay().is_zero();
-        let (now, engine) = (self.worker.get_time().monotonic, self.engine.borrow());
-        self.get_served_group(cell)
-            .is_some_and(|it| is_slow || engine.read_state(now, it).is_some())
+        self.get_served_group(cell).is_some_and(|group| self.is_group_serving(group))
+    }
+
+    /// Returns whether [`Self::is_serving`] holds for any cell or directory shard.
+    pub(crate) fn is_any_serving(&self) -> bool {
+        self.replicas.borrow().served.values().any(|it| self.is_group_serving(it.0))
+    }
+
+    fn is_group_serving(&self, group: GroupId) -> bool {
+        !self.worker.slowdown.get().estimate_queue_delay().is_zero()
+            || self.engine.borrow().read_state(self.worker.get_time().monotonic, group).is_some()
     }
 
     /// Resolves `target`, ignoring every lease below `minimum_lease_number`.
@@ -250,12 +257,6 @@ impl Groups {
             oneshot::Sender::is_canceled,
             |sender, result| _ = sender.send(result),
         )
-    }
-
-    /// Returns whether any served group has a valid read lease.
-    pub(crate) fn has_read_lease(&self) -> bool {
-        let (now, engine) = (self.worker.get_time().monotonic, self.engine.borrow());
-        self.replicas.borrow().served.values().any(|it| engine.read_state(now, it.0).is_some())
     }
 
     /// Returns the state of any local replica of `cell`, which may be stale.

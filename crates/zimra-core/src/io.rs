@@ -28,8 +28,8 @@ pub struct ConnectionId(pub u64);
 /// Something that happened outside the core.
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Input {
-    /// A frame from a worker of another satellite, or of this one.
-    PeerFrame { from: SatelliteId, frame: Bytes },
+    /// A frame from a worker of another satellite, or of this one, which has waited for at least `age`.
+    PeerFrame { from: SatelliteId, frame: Bytes, age: Duration },
     /// An [`Outputs::probe_satellite`] has shown a shortage of CPU time.
     ProbeAnswered(ProbeAnswer),
     /// A client connected. Connections with the same `terminal` share the sign-up rate limit. All

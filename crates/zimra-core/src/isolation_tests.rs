@@ -13,11 +13,11 @@ use zimra_protocol::api::{
 };
 use zimra_protocol::{
     AccountId, AccountKey, CellId, Error, ErrorCode, IdCipher, LogOperation, Now, PostId, Priority,
-    SatelliteId, SessionKey, Token, WorkerAddress, codec,
+    SatelliteId, SessionKey, Token, WorkClass, WorkerAddress, codec,
 };
 use zimra_service::MemoryStore;
 
-use crate::rpc::wire::{PeerMessage, Target};
+use crate::rpc::wire::{Attempts, Caller, PeerMessage, Route, Target};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState, Slowdown};
 
 const ID_KEY: [u8; 16] = [0; 16];
@@ -272,7 +272,11 @@ fn worker_whose_time_is_stolen_ignores_a_report_of_a_slow_link() {
         });
         harness.send_requests(&build_request, 0, 1);
         let frame = codec::encode(&PeerMessage::SlowLink(100_000));
-        harness.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
+        harness.core.handle_input(Input::PeerFrame {
+            from: SatelliteId(1),
+            frame,
+            age: Duration::ZERO,
+        });
         harness.send_requests(&build_request, 0, 1);
         assert!(harness.core.list_metrics().contains(&("impairments_total", expected_count)));
     }
@@ -288,8 +292,43 @@ fn satellite_that_sends_more_than_a_timely_burst_keeps_its_leases() {
             harness.send_requests(&build_request, 0, 100);
         }
         let frame = codec::encode(&PeerMessage::SlowLink(100_000));
-        harness.core.handle_input(Input::PeerFrame { from: SatelliteId(1), frame });
+        harness.core.handle_input(Input::PeerFrame {
+            from: SatelliteId(1),
+            frame,
+            age: Duration::ZERO,
+        });
         harness.send_requests(&build_request, 0, 1);
         assert!(harness.core.list_metrics().contains(&("impairments_total", expected_count)));
     }
+}
+
+#[test]
+fn call_that_has_waited_for_longer_than_its_timeout_starts_no_task() {
+    let started_counts = [900, 1100].map(|age_ms| {
+        let mut harness = Harness::new();
+        let build_request = create_requests(Location::LAGOS.to_cell(), READ);
+        let count_tasks = |harness: &mut Harness| {
+            harness.send_requests(&build_request, 0, 1);
+            let metrics = harness.core.list_metrics();
+            metrics.iter().find(|(name, _)| *name == "started_tasks_total").unwrap().1
+        };
+        let initial_count = count_tasks(&mut harness);
+        let address = WorkerAddress { satellite: SatelliteId(1), worker: 0 };
+        let caller = Caller { address, call_id: 0, priority: Priority::Interactive };
+        let route = Route {
+            target: Target::Directory(0),
+            lease_number: 0,
+            hop_limit: 0,
+            timeout_ms: 1000,
+            receipt_delay_ms: 100,
+            creates_cell: false,
+            class: WorkClass::Admitted,
+            attempts: Attempts::from_number(1),
+        };
+        let frame = codec::encode(&PeerMessage::HolderCall(caller, route, &[]));
+        let age = Duration::from_millis(age_ms);
+        harness.core.handle_input(Input::PeerFrame { from: address.satellite, frame, age });
+        count_tasks(&mut harness) - initial_count
+    });
+    assert_eq!(started_counts, [1, 0]);
 }

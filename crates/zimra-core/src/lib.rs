@@ -49,4 +49,4 @@ pub use io::{ConnectionId, FinishedJob, Input, Job, Outputs};
 pub use node::{CoreConfig, NodeCore};
 pub use proposals::Round;
 pub use zimra_replication::{ProbeAnswer, has_log_entries};
-pub use zimra_service::{CachedPage, SharedState};
+pub use zimra_service::{CachedPage, REQUEST_TIMEOUT, SharedState};

@@ -314,6 +314,18 @@ impl NodeCore {
         self.timeout
     }
 
+    /// Returns whether the last turn has left tasks or reads to the next.
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_since.is_some()
+    }
+
+    /// Returns whether clients should stay with this worker, although its turns are too late to tell them so.
+    pub fn is_late_but_serving(&self) -> bool {
+        self.scheduler.admission.borrow().can_lag_explain(MAX_STANDING_DELAY)
+            && self.groups.impairment_expiry.get().is_none()
+            && self.groups.is_any_serving()
+    }
+
     /// Returns whether an [`Input::LogSynced`] needs a turn at once. Otherwise it may wait for the next.
     pub fn is_sync_awaited(&self) -> bool {
         self.groups.engine.borrow().is_sync_awaited()
@@ -451,8 +463,8 @@ impl NodeCore {
     fn apply_input(&mut self, input: Input) {
         let Self { worker, groups, .. } = &*self;
         match input {
-            Input::PeerFrame { from, frame } => {
-                if let Err(error) = self.handle_peer_frame(from, None, &frame) {
+            Input::PeerFrame { from, frame, age } => {
+                if let Err(error) = self.handle_peer_frame(from, None, &frame, age) {
                     worker.counters.malformed_frames.increment();
                     tracing::warn!(%from, %error, "dropped the rest of a malformed frame");
                 }
@@ -507,6 +519,7 @@ impl NodeCore {
         from: SatelliteId,
         relay: Option<SatelliteId>,
         frame: &Bytes,
+        age: Duration,
     ) -> Result<(), DecodeError> {
         let (now, calls) = (self.worker.get_time().monotonic, &self.sender.calls);
         let relay_routes = RelayRoutes(&self.worker);
@@ -516,7 +529,7 @@ impl NodeCore {
         }
         let mut remainder = &frame[..];
         while !remainder.is_empty() {
-            let message = codec::decode_next(&mut remainder)?;
+            let mut message: PeerMessage = codec::decode_next(&mut remainder)?;
             match message {
                 PeerMessage::HolderCall(..)
                 | PeerMessage::BackupCall(..)
@@ -528,6 +541,10 @@ impl NodeCore {
                 }
                 PeerMessage::Reply { .. } => self.worker.counters.received_replies.increment(),
                 _ => {}
+            }
+            if !message.deduct_age(age) {
+                self.worker.counters.expired_calls.increment();
+                continue;
             }
             match message {
                 PeerMessage::Replication(message) => {
@@ -583,7 +600,7 @@ impl NodeCore {
                     self.worker.send_message(to, priority, &PeerMessage::Relayed(from, message));
                 }
                 PeerMessage::Relayed(origin, message) => {
-                    self.handle_peer_frame(origin, Some(from), &frame.slice_ref(message))?
+                    self.handle_peer_frame(origin, Some(from), &frame.slice_ref(message), age)?
                 }
                 PeerMessage::Ping(address, sent_at) => {
                     relay_routes.answer_ping(address, relay, sent_at)

@@ -79,6 +79,30 @@ impl EventLoop {
         *self.signal.lock_state() = State::Running;
     }
 
+    /// Sleeps until `sleep_end`, whatever arrives, and then waits for input until `deadline`.
+    pub(crate) fn sleep_and_wait_for_input(
+        &mut self,
+        endpoints: &mut [&mut Endpoint],
+        sleep_end: MonotonicTime,
+        deadline: Option<MonotonicTime>,
+        has_messages: bool,
+    ) -> io::Result<()> {
+        let start = read_monotonic_clock();
+        if start < sleep_end {
+            self.counts.pauses.fetch_add(1, Relaxed);
+            std::thread::sleep(sleep_end - start);
+            self.active_origin = self.active_origin + measure_sleep(start, Some(sleep_end));
+        }
+        let (now, mut state) = (read_monotonic_clock(), self.signal.lock_state());
+        let deadline =
+            if has_messages || *state == State::Signalled { Some(now) } else { deadline };
+        *state = select_poll_state(now, deadline);
+        drop(state);
+        self.receive_events(endpoints, now, deadline)?;
+        self.pacer.record_poll(read_monotonic_clock());
+        Ok(())
+    }
+
     /// Waits for input, until `deadline` or the end of the pacer's pause, whichever is later. The
     /// `endpoints` then have their events. The last `terminal_count` of them serve terminals.
     pub(crate) fn wait_for_input(
@@ -146,19 +170,32 @@ impl EventLoop {
                 now = read_monotonic_clock();
             }
         }
-        let is_due = deadline.is_some_and(|deadline| deadline <= now);
-        *state = if is_due { State::Running } else { State::Polling };
+        *state = select_poll_state(now, deadline);
         drop(state);
+        self.receive_events(endpoints, now, deadline)?;
+        if pause_end.is_none() || !has_leftovers {
+            self.pacer.record_poll(read_monotonic_clock());
+        }
+        Ok(true)
+    }
+
+    fn receive_events(
+        &mut self,
+        endpoints: &mut [&mut Endpoint],
+        now: MonotonicTime,
+        deadline: Option<MonotonicTime>,
+    ) -> io::Result<()> {
         if self.waiter.receive_events(endpoints, deadline)? {
             self.counts.blocking_polls.fetch_add(1, Relaxed);
             self.active_origin = self.active_origin + measure_sleep(now, deadline);
         }
-        if pause_end.is_none() || !has_leftovers {
-            self.pacer.record_poll(read_monotonic_clock());
-        }
         self.reset_signal();
-        Ok(true)
+        Ok(())
     }
+}
+
+fn select_poll_state(now: MonotonicTime, deadline: Option<MonotonicTime>) -> State {
+    if deadline.is_some_and(|deadline| deadline <= now) { State::Running } else { State::Polling }
 }
 
 /// Returns how much of the time since `start` a thread that waited until `deadline` chose to sleep.

@@ -59,6 +59,7 @@ use zimra_transport::{Listener, Service};
 pub use crate::arenas::enable_thread_cache;
 pub use crate::memory::TaggingAllocator;
 use crate::satellite::Satellite;
+use crate::terminals::SocketDistributor;
 use crate::threads::Threads;
 
 /// Runs the satellite `id` of the cluster in `directory`, and calls `on_ready` once it has read its
@@ -92,12 +93,11 @@ pub fn run(
 
 fn dispatch_sockets(satellite: &Arc<Satellite>, mut listener: Listener) -> Result<Infallible> {
     let _scope = MemoryPart::Connections.enter_scope();
+    let mut distributor = SocketDistributor::default();
     loop {
         for (service, socket) in listener.accept_sockets().context("cannot wait for sockets")? {
             match service {
-                Service::Worker(index) => {
-                    satellite.start_worker(index).offer_messages([worker::Message::Socket(socket)])
-                }
+                Service::Worker(index) => distributor.send_socket(satellite, index, socket),
                 Service::Peers => {
                     satellite.start_links().offer_messages([links::Message::Socket(socket)])
                 }

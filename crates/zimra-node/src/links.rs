@@ -1,11 +1,11 @@
 //! [`Links`]: the satellite's connections to other satellites, which all its workers share.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zimra_core::Input;
 use zimra_protocol::{Priority, SatelliteId, WorkerAddress};
-use zimra_transport::{AcceptedSocket, Endpoint, Event, Service};
+use zimra_transport::{AcceptedSocket, Endpoint, Event, Service, read_monotonic_clock};
 
 use crate::mailbox::Mailbox;
 use crate::runner::Components;
@@ -52,13 +52,14 @@ impl Links {
 
     /// Passes the received frames to their workers.
     pub(crate) fn forward_input(&mut self) {
+        let now = LazyCell::new(read_monotonic_clock);
         for event in self.endpoint.drain_events() {
             if let Event::BackupNumber(backup_number) = event {
                 self.satellite.observe_backup_number(backup_number);
             } else if let Event::PeerFrame { from, worker, frame } = event
                 && let Some(frames) = self.frames_by_worker.get_mut(usize::from(worker))
             {
-                frames.push(worker::Message::Input(Input::PeerFrame { from, frame }));
+                frames.push(worker::Message::PeerFrame { from, frame, received_at: *now });
             }
         }
         for (frames, index) in self.frames_by_worker.iter_mut().zip(0..) {

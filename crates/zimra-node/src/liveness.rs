@@ -22,7 +22,7 @@ use crate::satellite::Satellite;
 
 /// The state of one runner, or the greatest of a satellite's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Progress {
+pub(crate) enum Progress {
     OnTime,
     Starved,
     /// Its timer is overdue, although it is not waiting for a core.
@@ -85,6 +85,8 @@ impl TurnClock {
 pub(crate) struct Liveness {
     runners: Mutex<Vec<Weak<TurnClock>>>,
     log_thread_id: OnceLock<Option<i32>>,
+    /// The last result of `get_recent_progress`, and when it expires.
+    recent_progress: Mutex<Option<(Progress, MonotonicTime)>>,
     /// It is set when the satellite starts to listen.
     prober: OnceLock<Prober>,
 }
@@ -112,6 +114,16 @@ impl Liveness {
     fn get_progress(&self, now: MonotonicTime) -> Progress {
         let runners = self.list_runners();
         runners.iter().map(|runner| runner.get_progress(now)).max().unwrap_or(Progress::OnTime)
+    }
+
+    /// Reads the state of late threads at most once in a heartbeat interval.
+    pub(crate) fn get_recent_progress(&self, now: MonotonicTime) -> Progress {
+        let recent = lock_mutex(&self.recent_progress).filter(|(_, expires_at)| now < *expires_at);
+        recent.map(|(progress, _)| progress).unwrap_or_else(|| {
+            let progress = self.get_progress(now);
+            *lock_mutex(&self.recent_progress) = Some((progress, now + HEARTBEAT_INTERVAL));
+            progress
+        })
     }
 
     /// Returns the `replies` that explain a silence: the peer is starved, or its frames may be unread.

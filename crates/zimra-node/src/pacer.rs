@@ -5,6 +5,9 @@
 //!
 //! Requests have a longer interval, of about a round trip to the follower. So those of all workers
 //! share one exchange with it, and its response wakes the thread for the next ones.
+//!
+//! Messages and timers still start a turn at once. On a saturated machine they do not: a thread that has
+//! finished its work sleeps for its turn interval, and so leaves the run queue to those that have not.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,6 +26,7 @@ pub(crate) struct Pacer {
     interval: Duration,
     pub(crate) slowdown: Slowdown,
     next_poll_at: MonotonicTime,
+    last_poll_at: MonotonicTime,
     request_interval: Duration,
     /// The time of the last poll of the terminals, if it had input.
     last_input_at: Option<MonotonicTime>,
@@ -30,13 +34,18 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     pub(crate) fn new(interval: Duration, request_interval: Duration) -> Self {
-        let (slowdown, next_poll_at, last_input_at) = Default::default();
-        Self { interval, slowdown, next_poll_at, request_interval, last_input_at }
+        let (slowdown, next_poll_at, last_poll_at, last_input_at) = Default::default();
+        Self { interval, slowdown, next_poll_at, last_poll_at, request_interval, last_input_at }
     }
 
     /// Returns when the next poll is allowed, if that is after `now`.
     pub(crate) fn get_pause_end(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         (now < self.next_poll_at).then(|| round_up_to_tick(self.next_poll_at))
+    }
+
+    /// Returns the earliest time of the next turn, if the machine is saturated.
+    pub(crate) fn get_sleep_end(&self) -> Option<MonotonicTime> {
+        Some(self.last_poll_at + self.slowdown.get_turn_interval(self.interval)?)
     }
 
     /// Returns whether the thread polls less often than configured, because CPU time is short.
@@ -47,6 +56,7 @@ impl Pacer {
     /// A poll before the end of a pause does not prolong the next one.
     pub(crate) fn record_poll(&mut self, now: MonotonicTime) {
         let interval = self.slowdown.stretch_interval(self.interval);
+        self.last_poll_at = now;
         self.next_poll_at =
             self.next_poll_at.clamp(now - BURST_POLL_COUNT * interval, now) + interval;
     }

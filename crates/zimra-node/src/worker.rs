@@ -10,23 +10,30 @@ use zimra_protocol::admin::AdminResponse;
 use zimra_protocol::admin::{LeaseEvent, ReplicaFilter};
 use zimra_protocol::api::ServerFrame;
 use zimra_protocol::{
-    Error, LogOperation, LogRecord, MemoryPart, Now, Priority, SatelliteId, WorkerAddress,
+    Error, LogOperation, LogRecord, MemoryPart, MonotonicTime, Now, Priority, SatelliteId,
+    WorkerAddress,
 };
 use zimra_storage::Submission;
-use zimra_transport::AcceptedSocket;
+use zimra_transport::read_monotonic_clock;
 
 use crate::liveness::PendingProbes;
 use crate::mailbox::Mailbox;
 use crate::runner::{Components, LoadForecast};
 use crate::satellite::Satellite;
-use crate::terminals::{Reply, Shard, TerminalShards};
+use crate::terminals::{Reply, Shard, ShardId, TerminalShards};
 use crate::{admin, links};
 
 /// What a worker receives from the other components and threads.
 pub(crate) enum Message {
     Input(Input),
-    /// Of a terminal.
-    Socket(AcceptedSocket),
+    /// Of another satellite.
+    PeerFrame {
+        from: SatelliteId,
+        frame: Bytes,
+        received_at: MonotonicTime,
+    },
+    /// A shard of the worker's terminals has its first socket.
+    StartTerminals(ShardId),
     /// Of another worker's terminals, which route events to this one.
     Shard(Box<Shard>),
     /// Asks for an [`admin::Message::WorkerStatus`] with the same `id`.
@@ -112,11 +119,17 @@ impl Worker {
         }
         // It precedes the heartbeats, whose responses report the disk's health.
         self.forward_sync();
-        let mut messages = mem::take(&mut self.messages);
+        let (mut messages, now) = (mem::take(&mut self.messages), read_monotonic_clock());
         for message in messages.drain(..) {
             match message {
                 Message::Input(input) => self.push_input(input),
-                Message::Socket(socket) => arrivals.extend(self.adopt_socket(socket)),
+                Message::PeerFrame { from, frame, received_at } => {
+                    self.push_input(Input::PeerFrame { from, frame, age: now - received_at })
+                }
+                Message::StartTerminals(id) => {
+                    let terminals = vec![self.terminals.start_shard(id, &self.satellite)];
+                    arrivals.push(Components { terminals, ..Components::default() })
+                }
                 Message::Shard(shard) => self.terminals.add_shard(*shard),
                 Message::GetStatus { id, filter } => {
                     self.status_requests.push((id, filter));
@@ -178,15 +191,10 @@ impl Worker {
 
     /// Passes on the replies to terminals and operators.
     pub(crate) fn flush_replies(&mut self) {
-        self.terminals.flush_replies();
+        self.terminals.flush_replies(self.core.is_late_but_serving());
         for (id, filter) in mem::take(&mut self.status_requests) {
             self.report_status(id, filter);
         }
-    }
-
-    fn adopt_socket(&mut self, socket: AcceptedSocket) -> Option<Components> {
-        let terminals = self.terminals.adopt_socket(socket, &self.satellite)?;
-        Some(Components { terminals: vec![terminals], ..Components::default() })
     }
 
     fn forward_sync(&mut self) {
@@ -255,7 +263,7 @@ impl Outputs for WorkerIo<'_> {
         if to.satellite != self.satellite.id {
             self.output.link_messages.push(links::Message::Frame(to, priority, frame));
         } else if to.worker < self.satellite.cluster.worker_count {
-            let input = Input::PeerFrame { from: to.satellite, frame };
+            let input = Input::PeerFrame { from: to.satellite, frame, age: Duration::ZERO };
             self.output.local_frames.push((to.worker, input));
         }
     }

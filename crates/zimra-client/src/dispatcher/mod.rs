@@ -172,12 +172,26 @@ impl<N: Network> Context<N> {
         self.update_route();
     }
 
-    /// Handles work that another satellite completed after `satellite` failed to. If `satellite`
-    /// completes other `work`, the cause was a far cell, and it stays in use.
-    fn suspect_if_stalled(&mut self, satellite: SatelliteId, winner: SatelliteId, work: Work) {
-        if self.pool.is_stall_over(winner, self.now.monotonic) && self.is_stalled(satellite, work) {
+    /// Handles work that `winner` got at `sent_at`, and completed after `satellite` failed to. If `satellite`
+    /// has completed any `work` since then, the cause was a far cell or its own load, and it stays in use.
+    fn suspect_if_stalled(
+        &mut self,
+        satellite: SatelliteId,
+        winner: SatelliteId,
+        sent_at: MonotonicTime,
+        work: Work,
+    ) {
+        let now = self.now.monotonic;
+        if self.pool.is_stall_over(winner, now)
+            && self.is_stalled(satellite, work)
+            && self.pool.get_idle_time(satellite, work, now) >= now - sent_at
+        {
             self.suspect_satellite(satellite);
         }
+    }
+
+    fn find_unresponsive(&self) -> Option<SatelliteId> {
+        self.pool.find_unresponsive(self.now.monotonic, |it| self.router.is_suspected(it))
     }
 
     fn is_stalled(&self, satellite: SatelliteId, work: Work) -> bool {
@@ -363,7 +377,10 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
     /// Runs the timers that are due, and returns when the next one is.
     pub fn advance(&mut self) -> MonotonicTime {
         let now = self.context.now;
-        while let Some(satellite) = self.context.pool.find_unresponsive(now.monotonic) {
+        while let Some(satellite) = self.context.pool.take_silent(now.monotonic) {
+            self.streams.hedge_stream(satellite, &mut self.context);
+        }
+        while let Some(satellite) = self.context.find_unresponsive() {
             self.get_network().log_timeout(satellite);
             // Its silence has outlasted an election already.
             self.abandon_connection(satellite, Duration::ZERO..=Duration::ZERO);

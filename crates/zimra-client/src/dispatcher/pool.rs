@@ -22,8 +22,12 @@ const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeout of a connection with only streams. Twice its round trip is added, so a satellite
 /// that is far or slow has as much time as on any other connection.
 const MIN_PING_TIMEOUT: Duration = Duration::from_millis(750);
-/// Keeps an unused connection for the next hedge or probe, which saves a handshake.
+/// How long a connection stays open after its ping's timeout, unless another satellite does its work.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keeps an unused connection for the next probe, which saves a handshake.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one that has carried a hedge. A slow satellite then causes one handshake in all.
+const ALTERNATIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A satellite that has completed no work for this long is stalled, if work waits for it.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// A frame that arrives within this time may be a batch of events that merely spans two reads.
@@ -51,6 +55,11 @@ enum State {
     AwaitingPong {
         deadline: MonotonicTime,
     },
+    /// The ping has timed out while work waits. A satellite that lacks CPU time is as silent as one that
+    /// has failed, so only a suspicion or `deadline` closes the connection.
+    Silent {
+        deadline: MonotonicTime,
+    },
 }
 
 /// The arrival of a part of a frame that has taken [`SLOW_FRAME_THRESHOLD`] or longer.
@@ -74,7 +83,8 @@ struct Connection {
     partial_reply_start: Option<MonotonicTime>,
     last_slow_part: Option<SlowPart>,
     is_unresponsive: bool,
-    used_at: MonotonicTime,
+    /// When the connection is closed if it is unused.
+    expires_at: MonotonicTime,
     /// The last proof of service in a response.
     responded_at: Option<MonotonicTime>,
     /// The last proof of service in any frame.
@@ -85,20 +95,22 @@ struct Connection {
 
 impl Connection {
     fn is_established(&self) -> bool {
-        matches!(self.state, State::Established { .. } | State::AwaitingPong { .. })
+        !matches!(self.state, State::Requested | State::Connecting { .. })
     }
 
     /// Returns when the connection should be closed, unless it is required.
     fn get_expiry(&self) -> MonotonicTime {
         let is_unused = self.is_established() && self.outstanding_count == 0;
-        if is_unused { self.used_at + UNUSED_TIMEOUT } else { NEVER }
+        if is_unused { self.expires_at } else { NEVER }
     }
 
     /// Returns when the current state ends.
     fn get_timeout(&self, connect_at: MonotonicTime) -> MonotonicTime {
         match self.state {
             State::Requested => connect_at,
-            State::Connecting { deadline } | State::AwaitingPong { deadline } => deadline,
+            State::Connecting { deadline }
+            | State::AwaitingPong { deadline }
+            | State::Silent { deadline } => deadline,
             State::Established { received_at } if self.outstanding_count == 0 => {
                 received_at + IDLE_PING_INTERVAL
             }
@@ -195,7 +207,7 @@ impl<N: Network> Pool<N> {
         now: MonotonicTime,
     ) -> bool {
         let connection = self.request_connection(satellite, now);
-        connection.used_at = now;
+        connection.expires_at = connection.expires_at.max(now + UNUSED_TIMEOUT);
         if !connection.is_established() {
             return false;
         }
@@ -222,6 +234,11 @@ impl<N: Network> Pool<N> {
             self.send_ping(satellite, now);
         }
         true
+    }
+
+    /// Keeps the connection to `satellite` for further hedges.
+    pub(super) fn keep_alternative(&mut self, satellite: SatelliteId, now: MonotonicTime) {
+        self.request_connection(satellite, now).expires_at = now + ALTERNATIVE_TIMEOUT;
     }
 
     pub(super) fn handle_connected(&mut self, satellite: SatelliteId, now: MonotonicTime) {
@@ -333,13 +350,30 @@ impl<N: Network> Pool<N> {
         }
     }
 
-    /// Returns a satellite whose handshake or ping has timed out, or that was marked.
-    pub(super) fn find_unresponsive(&self, now: MonotonicTime) -> Option<SatelliteId> {
+    /// Returns a satellite whose ping has timed out while work waits for it, once for each silence.
+    pub(super) fn take_silent(&mut self, now: MonotonicTime) -> Option<SatelliteId> {
+        let connection = self.connections.iter_mut().find(|it| {
+            matches!(it.state, State::AwaitingPong { deadline } if now >= deadline)
+                && it.outstanding_count > 0
+        })?;
+        connection.state = State::Silent { deadline: now + SILENCE_TIMEOUT };
+        Some(connection.satellite)
+    }
+
+    /// Returns a satellite whose connection has timed out, was marked, or is silent and `is_suspected`.
+    pub(super) fn find_unresponsive(
+        &self,
+        now: MonotonicTime,
+        is_suspected: impl Fn(SatelliteId) -> bool,
+    ) -> Option<SatelliteId> {
         self.connections.iter().find_map(|connection| match connection.state {
             _ if connection.is_unresponsive => Some(connection.satellite),
-            State::Connecting { deadline } | State::AwaitingPong { deadline } => {
-                (now >= deadline).then_some(connection.satellite)
+            State::Silent { .. } if is_suspected(connection.satellite) => {
+                Some(connection.satellite)
             }
+            State::Connecting { deadline }
+            | State::AwaitingPong { deadline }
+            | State::Silent { deadline } => (now >= deadline).then_some(connection.satellite),
             State::Requested | State::Established { .. } => None,
         })
     }
@@ -362,6 +396,13 @@ impl<N: Network> Pool<N> {
         let mut timeout = NEVER;
         for connection in &mut self.connections {
             connection.remove_requests(self.network.take_dropped_count(connection.satellite));
+            // Nothing depends on an unused connection, so it gets no ping.
+            if matches!(connection.state, State::Established { .. })
+                && get_expiry(connection) < NEVER
+            {
+                timeout = timeout.min(get_expiry(connection));
+                continue;
+            }
             let is_due = connection.get_timeout(self.connect_at) <= now;
             match connection.state {
                 State::Requested if is_due => {
@@ -403,7 +444,7 @@ impl<N: Network> Pool<N> {
                 partial_reply_start: None,
                 last_slow_part: None,
                 is_unresponsive: false,
-                used_at: now,
+                expires_at: now + UNUSED_TIMEOUT,
                 responded_at: None,
                 succeeded_at: None,
                 stall_ends_at: now,

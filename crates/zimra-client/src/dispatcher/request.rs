@@ -270,6 +270,9 @@ impl<R: ReplySender> PendingRequest<R> {
             self.select_satellite(context)
         });
         if let Some(satellite) = satellite {
+            if satellite != context.router.get_primary() {
+                context.pool.keep_alternative(satellite, context.now.monotonic);
+            }
             self.attempts.push(Attempt {
                 satellite,
                 state: AttemptState::AwaitingConnection,
@@ -327,13 +330,9 @@ impl<R: ReplySender> PendingRequest<R> {
     }
 
     /// Returns the time by which a satellite must shorten its timeout. The first answer to a write is
-    /// due 2 s after its start, whichever attempt brings it, and even if a packet is lost. A write
-    /// whose own deadline answers in time needs no allowance for that loss, or for a slow `response_timeout`.
-    fn compute_timeout_reduction(
-        &self,
-        now: MonotonicTime,
-        response_timeout: Duration,
-    ) -> Duration {
+    /// due 2 s after its start, whichever attempt brings it, and even if packets are lost. A write
+    /// whose own deadline answers in time needs no `allowance` for that.
+    fn compute_timeout_reduction(&self, now: MonotonicTime, allowance: Duration) -> Duration {
         if !self.is_unanswered_write() {
             Duration::ZERO
         } else if self.deadline - self.started_at <= Client::DEFAULT_WRITE_TIMEOUT
@@ -341,7 +340,7 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             now - self.started_at
         } else {
-            now - self.started_at + response_timeout
+            now - self.started_at + allowance
         }
     }
 
@@ -351,8 +350,8 @@ impl<R: ReplySender> PendingRequest<R> {
         satellite: SatelliteId,
         context: &mut Context<N>,
     ) {
-        let response_timeout = context.pool.get_estimator(satellite).get_response_timeout();
-        let reduction = self.compute_timeout_reduction(context.now.monotonic, response_timeout);
+        let allowance = context.pool.get_estimator(satellite).get_answer_allowance();
+        let reduction = self.compute_timeout_reduction(context.now.monotonic, allowance);
         if let ClientFrame::Request { elapsed_ms, .. } = &mut self.frame {
             *elapsed_ms = reduction.as_millis().try_into().unwrap_or(u16::MAX);
         }
@@ -467,8 +466,10 @@ impl<R: ReplySender> PendingRequest<R> {
         if self.trace.attempt.is_some_and(|it| it.satellite != satellite) {
             self.trace_attempt(satellite, None);
         }
+        let winner = self.find_attempt(satellite).map(|index| self.attempts[index]);
+        let sent_at = winner.map_or(self.started_at, |attempt| attempt.started_at);
         for earlier in self.attempts.iter().take_while(|attempt| attempt.satellite != satellite) {
-            context.suspect_if_stalled(earlier.satellite, satellite, Work::Requests);
+            context.suspect_if_stalled(earlier.satellite, satellite, sent_at, Work::Requests);
             if let Some(rate) = context.pool.get_slow_rate(earlier.satellite, context.now.monotonic)
                 && let (Some(index), Ok(response)) = (self.find_attempt(satellite), &result)
                 && exceeds_rate(

@@ -258,6 +258,8 @@ fn prepare_hedge<R: ReplySender, N: Network>(
     if request.is_blocked(context) && (request.is_write() || is_within_limit) {
         return true;
     }
+    // A read has no time limit, so it is hedged only as the test of its satellite.
+    let is_within_limit = is_within_limit && (request.is_write() || hedged_count == 0);
     let is_stalled = request.is_stalled(context);
     if !is_stalled || (attempt_count == 1 && !is_within_limit && !request.is_hedge_urgent(now)) {
         request.postpone_hedge(now, is_stalled);

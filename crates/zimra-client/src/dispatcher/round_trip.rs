@@ -71,6 +71,13 @@ impl RoundTripEstimator {
         self.smoothed.max(self.latest)
     }
 
+    /// Returns how much earlier a satellite must answer a write, in case it is slow or both the request and
+    /// the answer lose a packet. Each retransmission takes `MIN_RESPONSE_TIMEOUT` and a round trip. The satellite's
+    /// own timeout allows for one of the former, and three further round trips here are for jitter.
+    pub(super) fn get_answer_allowance(&self) -> Duration {
+        (self.get_response_timeout() + 6 * self.minimum).min(MAX_RESPONSE_TIMEOUT)
+    }
+
     /// Returns the time within which a live satellite answers a frame that needs no work.
     pub(super) fn get_response_timeout(&self) -> Duration {
         (self.smoothed + 4 * self.variation).clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)

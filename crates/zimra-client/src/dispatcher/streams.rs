@@ -189,8 +189,12 @@ impl Stream {
         context: &mut Context<N>,
     ) {
         if let Some(winner) = self.late_subscription.filter(|it| it.id == id) {
+            if winner.state == SubscriptionState::Confirmed {
+                (self.subscribe_at, self.failing_since) = (NEVER, None);
+            }
             self.late_subscription = self.subscription.replace(winner);
             self.failed_satellites.clear();
+            self.follow_route(context);
         }
         cancel_subscription(self.late_subscription.take(), keys, context);
     }
@@ -231,7 +235,7 @@ impl Stream {
         (self.open_deadline, self.subscribe_at, self.failing_since) = (None, NEVER, None);
         self.confirmation_timeout = CONFIRMATION_TIMEOUT;
         for satellite in self.failed_satellites.drain(..) {
-            context.suspect_if_stalled(satellite, *winner, RequestsOrStreams);
+            context.suspect_if_stalled(satellite, *winner, self.subscribed_at, RequestsOrStreams);
         }
         self.follow_route(context);
     }
@@ -412,6 +416,26 @@ impl Streams {
                 stream.transmit_subscription(context);
             }
         }
+    }
+
+    /// Subscribes one stream of the silent `satellite` on another too. The others follow if that answers first.
+    pub(super) fn hedge_stream<N: Network>(
+        &mut self,
+        satellite: SatelliteId,
+        context: &mut Context<N>,
+    ) {
+        let is_confirmed = |it: Subscription| {
+            it.satellite == satellite && it.state == SubscriptionState::Confirmed
+        };
+        let streams = self.streams.iter_mut();
+        let confirmed = streams.filter(|(_, stream)| stream.subscription.is_some_and(is_confirmed));
+        let Some((&key, stream)) = confirmed.min_by_key(|(key, _)| **key) else { return };
+        // A pong does not show that `satellite` serves.
+        context.try_send_probe(satellite, stream.token);
+        stream.late_subscription = stream.subscription.take();
+        stream.failed_satellites.push(satellite);
+        stream.subscribe(key, &mut self.keys, context);
+        self.scan_at = self.scan_at.min(stream.get_timeout());
     }
 
     /// Moves the streams of `satellite`, each after one of `delays`.

@@ -388,7 +388,7 @@ impl RequestContext {
                 self.groups.is_serving(cell)
                     || is_congested && !self.sender.is_unreachable(Target::Cell(cell))
             }
-            None => self.groups.has_read_lease(),
+            None => self.groups.is_any_serving(),
         };
         let code = if is_serving { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
         let result = Err(Error::from(code).with_retry_after(retry_delay).into_shed());

@@ -10,7 +10,7 @@ use zimra_protocol::api::Request;
 use zimra_protocol::{Error, ErrorCode, MonotonicTime, WorkClass};
 use zimra_service::{Permit, ReplyWindow};
 
-use crate::ingress::admission::{Admission, Ticket};
+use crate::ingress::admission::{Admission, MAX_STANDING_DELAY, Ticket};
 use crate::io::ConnectionId;
 use crate::worker::Worker;
 
@@ -30,8 +30,8 @@ pub(crate) struct ClientRequest {
 #[expect(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
 pub(crate) enum Waiter {
     Request(ClientRequest),
-    /// Dropping the sender refuses the task.
-    Task(oneshot::Sender<Permit>),
+    /// A refused task gets its retry delay.
+    Task(oneshot::Sender<Result<Permit, Duration>>),
 }
 
 pub(crate) struct Scheduler {
@@ -58,21 +58,26 @@ impl Scheduler {
         let (sender, receiver) = oneshot::channel();
         _ = self.admission.borrow_mut().enqueue(ticket, flow, Waiter::Task(sender));
         // A queue is not in the order of deadlines, so it can yield an expired task.
-        let permit = receiver.await.ok().filter(|_| self.worker.get_time().monotonic < deadline);
-        permit.ok_or_else(|| {
-            if class != WorkClass::Prefetch {
-                self.worker.counters.overload_refusals.increment();
-            }
-            Error { is_shed: class != WorkClass::Admitted, ..ErrorCode::Overloaded.into() }
+        let retry_delay = match receiver.await {
+            Ok(Ok(permit)) if self.worker.get_time().monotonic < deadline => return Ok(permit),
+            Ok(Err(retry_delay)) => retry_delay,
+            _ => MAX_STANDING_DELAY,
+        };
+        if class != WorkClass::Prefetch {
+            self.worker.counters.overload_refusals.increment();
+        }
+        let error = Error::from(ErrorCode::Overloaded);
+        Err(match class {
+            WorkClass::Admitted => error,
+            _ => error.with_retry_after(retry_delay).into_shed(),
         })
     }
 
     /// Refuses the overdue tasks, and passes the overdue requests and their retry delays to `refuse`.
     pub(crate) fn refuse_overdue(&self, mut refuse: impl FnMut(ClientRequest, Duration)) {
-        self.admission.borrow_mut().refuse_overdue(|waiter, retry_delay| {
-            if let Waiter::Request(request) = waiter {
-                refuse(request, retry_delay);
-            }
+        self.admission.borrow_mut().refuse_overdue(|waiter, retry_delay| match waiter {
+            Waiter::Request(request) => refuse(request, retry_delay),
+            Waiter::Task(sender) => _ = sender.send(Err(retry_delay)),
         });
     }
 
@@ -80,7 +85,7 @@ impl Scheduler {
     pub(crate) fn start_queued(&self, admitted: &mut VecDeque<(ClientRequest, Permit)>) {
         self.admission.borrow_mut().start_queued(|waiter, permit| match waiter {
             Waiter::Request(request) => admitted.push_back((request, permit)),
-            Waiter::Task(sender) => _ = sender.send(permit),
+            Waiter::Task(sender) => _ = sender.send(Ok(permit)),
         });
     }
 }
@@ -96,14 +101,31 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn task_that_expires_behind_one_with_a_later_deadline_is_refused() {
+    fn create_scheduler() -> (Rc<Worker>, Scheduler) {
         let cluster = Arc::new(ClusterConfig::load_dev());
         let schedule = cluster.build_schedule().unwrap().into();
         let address = WorkerAddress { satellite: SatelliteId(0), worker: 0 };
         let (random, spawner) = (SeedableRng::seed_from_u64(0), Default::default());
         let worker = Rc::new(Worker::new(address, cluster, schedule, random, spawner));
-        let scheduler = Scheduler::new(worker.clone(), 1);
+        (worker.clone(), Scheduler::new(worker, 1))
+    }
+
+    #[test]
+    fn refusal_of_a_forwarded_request_has_the_retry_delay_of_a_direct_one() {
+        let (_, scheduler) = create_scheduler();
+        let mut task =
+            scheduler.admit_task(WorkClass::Write, 0, MonotonicTime::NEVER).boxed_local();
+        assert!((&mut task).now_or_never().is_none());
+        let (now, network_delay) = (MonotonicTime(200_000), Duration::from_millis(300));
+        scheduler.admission.borrow_mut().begin_turn(now, Duration::ZERO, network_delay);
+        scheduler.refuse_overdue(|_, _| {});
+        let error = task.now_or_never().unwrap().err().unwrap();
+        assert_eq!((error.is_shed, error.retry_after_ms), (true, 600));
+    }
+
+    #[test]
+    fn task_that_expires_behind_one_with_a_later_deadline_is_refused() {
+        let (worker, scheduler) = create_scheduler();
         let mut tasks = [2000, 1000]
             .map(|it| scheduler.admit_task(WorkClass::Write, 0, MonotonicTime(it)).boxed_local());
         assert!(tasks.iter_mut().all(|task| task.now_or_never().is_none()));

@@ -19,6 +19,11 @@ pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RUNNING_SHARE: f32 = 0.02;
 /// Threads batch more from this factor, and start less work from its square.
 pub(crate) const MAX_NORMAL_FACTOR: f32 = 2.0;
+/// Threads sleep between their turns from this factor, at first for four poll intervals. A machine with idle
+/// cores can reach 2.
+const MIN_SLEEP_FACTOR: f32 = 3.0;
+/// A send to another cell waits for about six turns, and must end within its timeout.
+const MAX_TURN_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How a thread has spent its time.
 #[derive(Clone, Copy, Default)]
@@ -71,6 +76,13 @@ impl Slowdown {
     pub fn stretch_interval(self, poll_interval: Duration) -> Duration {
         let interval = poll_interval.mul_f32((self.0 / MAX_NORMAL_FACTOR).powi(2));
         interval.min(MAX_STANDING_DELAY / 2).max(poll_interval)
+    }
+
+    /// Returns the least time between the turns of a thread without a backlog, if its machine is saturated.
+    /// All runnable threads get the same share, so a busy one gets what it needs only while the others sleep.
+    pub fn get_turn_interval(self, poll_interval: Duration) -> Option<Duration> {
+        let factor = (2.0 * self.0 / MIN_SLEEP_FACTOR).powi(2);
+        (self.0 > MIN_SLEEP_FACTOR).then(|| poll_interval.mul_f32(factor).min(MAX_TURN_INTERVAL))
     }
 
     /// Returns the delay for which timeouts must allow. Any thread of the machine may wait that long.

@@ -68,6 +68,20 @@ pub(crate) enum PeerMessage<'a> {
     SlotProbeReply,
 }
 
+impl PeerMessage<'_> {
+    /// Shortens the timeout of a call that has waited for `age`. Returns false if that leaves no time.
+    pub(crate) fn deduct_age(&mut self, age: Duration) -> bool {
+        let (Self::HolderCall(_, Route { timeout_ms, .. }, _)
+        | Self::BackupCall(_, _, Route { timeout_ms, .. }, _)) = self
+        else {
+            // The timeout of a worker call sets the interval of its receipts.
+            return !matches!(*self, Self::WorkerCall(_, it, _) if age.as_millis() > it.into());
+        };
+        let remaining_ms = u128::from(*timeout_ms).checked_sub(age.as_millis());
+        remaining_ms.map(|it| *timeout_ms = it as u32).is_some()
+    }
+}
+
 /// A comparison of a satellite's bursts with those of `reference`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LinkCheck {

@@ -7,6 +7,8 @@
 //! that is busy, the links leave it, so that no frame waits for a worker's turn.
 //! A busy thread of workers or of terminals gives half of them to a new one, and that of a single worker
 //! gives its terminals away. A light thread passes its components to one that has room, and ends.
+//! On a saturated machine no thread merges, and one whose turns are very late gives all its terminals
+//! away, which then answer for its workers.
 //!
 //! A thread's load includes the [`LoadForecast`] of its workers, so a successor splits before a handoff.
 
@@ -31,7 +33,7 @@ use zimra_transport::read_monotonic_clock;
 pub(crate) use self::forecast::LoadForecast;
 use self::sync_timer::SyncTimer;
 pub(crate) use self::thread_loads::{Owner, ThreadLoads};
-use self::utilization::{Load, Sample, Utilization};
+use self::utilization::{Availability, Load, Sample, Utilization};
 use crate::arenas;
 use crate::event_loop::{EventLoop, WaitCounts};
 use crate::links::Links;
@@ -43,6 +45,8 @@ use crate::worker::{self, TurnOutput, Worker};
 
 /// A longer turn delays heartbeats enough to deserve a warning.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(200);
+/// On a saturated machine, three turns that are this late leave a write no time for its answer.
+const MAX_TURN_LATENESS: Duration = Duration::from_millis(500);
 /// How often a core can advance in one turn: for its input, a local call, and a local reply.
 const MAX_PASS_COUNT: usize = 3;
 /// A thread with less load follows too few entries to fill one, so it does not sample a forecast.
@@ -165,9 +169,6 @@ impl Runner {
         let mut mean_load = if self.is_main { 0.0 } else { 1.0 };
         let mut next_release_at = read_monotonic_clock();
         loop {
-            if let Some(pressure) = self.poll_meter(&mut meter) {
-                stolen_share = pressure.stolen_share;
-            }
             let component_count = self.components.count_components();
             // A light satellite does not wake up to measure its load.
             let may_merge =
@@ -176,14 +177,21 @@ impl Runner {
                 self.run_turn(may_merge.then(|| utilization.poll_timeout()))?
             {
                 lateness.add_sample(turn_lateness);
+                if turn_lateness > MAX_TURN_LATENESS && self.is_machine_saturated() {
+                    self.split_terminals();
+                }
             }
             if self.components.count_components() != component_count {
                 utilization = self.reset_utilization();
             }
+            if let Some(pressure) = self.poll_meter(&mut meter) {
+                stolen_share = pressure.stolen_share;
+            }
             let now = read_monotonic_clock();
             let Components { links, workers, .. } = &self.components;
             let timeout = workers.iter().filter_map(|it| it.core.poll_timeout()).min();
-            turn_clock.record_turn_end(now, timeout, links.is_some());
+            let sleep_end = self.event_loop.pacer.get_sleep_end().unwrap_or(now);
+            turn_clock.record_turn_end(now, timeout.map(|it| it.max(sleep_end)), links.is_some());
             if now >= next_release_at {
                 next_release_at = now + MEMORY_RELEASE_INTERVAL;
                 self.release_memory();
@@ -197,7 +205,8 @@ impl Runner {
             if !utilization.is_sample_due(now) {
                 continue;
             }
-            mean_load = match utilization.record_sample(Sample::read_thread(now), stolen_share) {
+            let availability = Availability::new(stolen_share, self.event_loop.pacer.slowdown);
+            mean_load = match utilization.record_sample(Sample::read_thread(now), availability) {
                 Some(Load::Busy) => 1.0,
                 Some(Load::Mean(load)) => load,
                 None => continue,
@@ -206,12 +215,18 @@ impl Runner {
             if load >= 1.0 {
                 self.split_thread();
                 utilization = self.reset_utilization();
+            } else if self.is_machine_saturated() {
+                self.components.record_load(&satellite.thread_loads, 1.0);
             } else if self.merge_thread(load) {
                 break;
             }
         }
         satellite.runner_metrics.thread_count.fetch_sub(1, Relaxed);
         Ok(())
+    }
+
+    fn is_machine_saturated(&self) -> bool {
+        self.event_loop.pacer.get_sleep_end().is_some()
     }
 
     /// Passes a sample of `meter` to the pacer and the cores, if one is due. Returns its pressure.
@@ -307,27 +322,43 @@ impl Runner {
         self.components.terminals.extend(terminals);
     }
 
-    /// Moves components to a new thread. A process that is out of file descriptors keeps them here.
-    /// Returns whether any moved.
+    /// Moves a part of the load to a new thread. Returns whether any component moved.
     fn split_thread(&mut self) -> bool {
-        self.submit_log_batches();
-        let Components { links, workers, terminals } = &mut self.components;
-        let (moved_worker_count, moved_shard_count) = match (links.is_some(), workers.len()) {
-            (true, 0) => return false,
-            (true, _) => (0, 0),
-            (false, 0) => (0, terminals.len() / 2),
-            (false, 1) => (0, terminals.len()),
-            (false, count) => (count / 2, 0),
-        };
-        if links.is_none() && moved_worker_count + moved_shard_count == 0 {
+        let Components { links, workers, terminals } = &self.components;
+        match (links.is_some(), workers.len()) {
+            (true, 0) => false,
+            (true, _) => self.move_components(true, 0, 0),
+            (false, 0) => self.move_components(false, 0, terminals.len() / 2),
+            (false, 1) => self.split_terminals(),
+            (false, count) => self.move_components(false, count / 2, 0),
+        }
+    }
+
+    /// Moves the terminals of the thread's workers to a new thread. Returns whether any moved.
+    fn split_terminals(&mut self) -> bool {
+        let (worker_count, shard_count) = self.components.count_components();
+        worker_count > 0 && self.move_components(false, 0, shard_count)
+    }
+
+    /// Workers take their terminals along. A process that is out of file descriptors moves nothing.
+    fn move_components(
+        &mut self,
+        moves_links: bool,
+        moved_worker_count: usize,
+        moved_shard_count: usize,
+    ) -> bool {
+        if !moves_links && moved_worker_count + moved_shard_count == 0 {
             return false;
         }
         let Ok(runner) = Self::new(self.satellite.clone()) else { return false };
+        self.submit_log_batches();
+        let Components { links, workers, terminals } = &mut self.components;
         let workers = workers.split_off(workers.len() - moved_worker_count);
         let mut shards = terminals.split_off(terminals.len() - moved_shard_count);
         let is_moved = |index| workers.iter().any(|worker| worker.index == index);
         shards.extend(terminals.extract_if(.., |it| is_moved(it.id.worker_index)));
-        let moved = Components { links: links.take(), workers, terminals: shards };
+        let moved =
+            Components { links: links.take_if(|_| moves_links), workers, terminals: shards };
         let name = match moved.get_owner() {
             Owner::Links => "links".to_owned(),
             Owner::Worker(index) => format!("worker-{index}"),
@@ -376,10 +407,10 @@ impl Runner {
         let now = read_monotonic_clock();
         let Components { links, workers, terminals } = &mut self.components;
         links.iter_mut().for_each(Links::forward_input);
-        terminals.iter_mut().for_each(Terminals::forward_input);
+        let is_worker_remote = workers.is_empty();
+        terminals.iter_mut().for_each(|it| it.forward_input(is_worker_remote));
         let worker_scope = MemoryPart::Workers.enter_scope();
         workers.iter_mut().for_each(|worker| worker.take_input(&mut self.arrivals));
-        let is_worker_remote = workers.is_empty();
         terminals.iter_mut().for_each(Terminals::refuse_overdue);
         if !is_worker_remote {
             // The clock is read after the input, which the safety of read leases requires.
@@ -412,7 +443,17 @@ impl Runner {
         let mut endpoints: Vec<_> = (links.iter_mut().map(|it| &mut it.endpoint))
             .chain(terminals.iter_mut().map(|it| &mut it.endpoint))
             .collect();
-        self.event_loop.wait_for_input(&mut endpoints, terminal_count, deadline, has_messages)?;
+        let has_backlog = workers.iter().any(|it| it.core.has_backlog())
+            || endpoints.iter().any(|it| !it.is_idle());
+        let event_loop = &mut self.event_loop;
+        match event_loop.pacer.get_sleep_end().filter(|_| !has_backlog) {
+            Some(end) => {
+                event_loop.sleep_and_wait_for_input(&mut endpoints, end, deadline, has_messages)
+            }
+            None => {
+                event_loop.wait_for_input(&mut endpoints, terminal_count, deadline, has_messages)
+            }
+        }?;
         Ok(self.components.find_oldest_message().into_iter().chain(deadline).min())
     }
 

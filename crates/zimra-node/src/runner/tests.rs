@@ -6,8 +6,8 @@ use tempfile::TempDir;
 use tokio::runtime::Builder;
 use zimra_config::{ClusterConfig, DataDirectory};
 use zimra_orbit::Location;
-use zimra_protocol::api::{AccountRequest, ClientFrame, Request, ServerFrame};
-use zimra_protocol::{ErrorCode, GroupId, SatelliteId, WorkerAddress};
+use zimra_protocol::api::{AccountRequest, ClientFrame, PostRequest, Request, ServerFrame};
+use zimra_protocol::{AccountId, ErrorCode, GroupId, SatelliteId, WorkerAddress};
 use zimra_transport::{
     Connector, Credential, Listener, Role, TerminalConnection, generate_credentials,
 };
@@ -145,6 +145,53 @@ fn terminals_are_read_once_per_request_interval_while_messages_start_turns() {
         }
     });
     assert!(read_monotonic_clock() - start >= 2 * INTERVAL);
+}
+
+#[test]
+fn message_starts_no_turn_before_the_turn_interval_of_a_saturated_machine() {
+    let (_root, mut runner, _) = start_satellite();
+    let slowdown = zimra_core::Slowdown(8.0);
+    let interval = slowdown.get_turn_interval(Duration::from_millis(3)).unwrap();
+    runner.event_loop.pacer.slowdown = slowdown;
+    let start = read_monotonic_clock();
+    for _ in 0..4 {
+        runner.satellite.links.mailbox.request_turn();
+        runner.run_turn(None).unwrap();
+    }
+    assert!(read_monotonic_clock() - start >= 3 * interval);
+}
+
+#[test]
+fn terminal_thread_answers_a_write_that_its_worker_has_taken_and_does_not_answer() {
+    let (_root, mut runner, connector) = start_satellite();
+    let Client { runtime, mut connections } =
+        serve_client(&mut runner, || Client::connect(&connector));
+    let _links = runner.components.links.take();
+    runner.components.workers.iter().for_each(|worker| worker.mailbox.request_turn());
+    let second_worker = runner.components.workers.pop();
+    runner.split_thread();
+    runner.components.workers.extend(second_worker);
+
+    let operation =
+        PostRequest::SetFollowing { account_id: AccountId([0; 16]), is_following: true }.into();
+    let request = Request { token: None, idempotency_key: None, operation };
+    // Its deadline precedes the refusal of a request that no worker has taken.
+    let frame = ClientFrame::Request { id: 7, request, elapsed_ms: 1500 };
+    let response = thread::scope(|scope| {
+        let client = scope.spawn(|| {
+            runtime.block_on(async {
+                connections[0].send(&frame).unwrap();
+                tokio::time::timeout(TIMEOUT, connections[0].receive()).await
+            })
+        });
+        while !client.is_finished() {
+            runner.components.workers.iter_mut().for_each(|it| it.take_input(&mut Vec::new()));
+            thread::sleep(Duration::from_millis(1));
+        }
+        client.join().unwrap().expect("the write has no answer").unwrap()
+    });
+    let result = Err(ErrorCode::OutcomeUnknown.into());
+    assert_eq!(response, ServerFrame::Response { id: 7, result });
 }
 
 #[test]

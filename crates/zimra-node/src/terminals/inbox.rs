@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use zimra_core::BURST_DURATION;
 use zimra_protocol::api::{ClientFrame, ServerFrame};
-use zimra_protocol::{ErrorCode, MonotonicTime};
+use zimra_protocol::{Error, ErrorCode, MonotonicTime};
 use zimra_transport::{ConnectionId, Event};
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub(super) struct Inbox {
     state: Mutex<State>,
     /// Changes only under the lock of `state`.
     is_pending: AtomicBool,
+    /// As of the worker's last turn.
+    pub(super) is_worker_late_but_serving: AtomicBool,
 }
 
 #[derive(Default)]
@@ -56,18 +58,24 @@ impl Inbox {
         self.lock_state().batches.front().map(|(received_at, _)| *received_at + BURST_DURATION)
     }
 
-    /// Removes the overdue frames, and passes their refusals and pongs to `send_frame`. A worker that takes
-    /// nothing for so long has lost its leases, so the code makes its clients try other satellites.
+    /// Removes the overdue frames, and passes their refusals and pongs to `send_frame`. Unless it `is_starved`,
+    /// a worker that takes nothing for so long has lost its leases, so its clients must try other satellites.
     pub(super) fn refuse_overdue(
         &self,
         now: MonotonicTime,
+        is_starved: bool,
         mut send_frame: impl FnMut(ConnectionId, ServerFrame),
     ) {
         let State { control_events, batches } = &mut *self.lock_state();
         while let Some((_, batch)) = batches.pop_front_if(|(time, _)| now - *time >= BURST_DURATION)
         {
             for event in batch {
-                let error = ErrorCode::Unavailable.into();
+                let error = match is_starved {
+                    true => Error::from(ErrorCode::Overloaded)
+                        .with_retry_after(BURST_DURATION)
+                        .into_shed(),
+                    false => ErrorCode::Unavailable.into(),
+                };
                 match event {
                     Event::TerminalFrame {
                         connection,
@@ -112,6 +120,17 @@ mod tests {
     }
 
     #[test]
+    fn refusal_for_a_starved_worker_keeps_its_client_and_slows_it_down() {
+        let (inbox, mut refusals) = (Inbox::default(), Vec::new());
+        inbox.push_events(MonotonicTime(0), vec![create_request(1, Duration::ZERO)]);
+        inbox.refuse_overdue(inbox.poll_timeout().unwrap(), true, |_, frame| refusals.push(frame));
+        let [ServerFrame::Response { result: Err(error), .. }] = &refusals[..] else {
+            panic!("unexpected {refusals:?}")
+        };
+        assert!(error.code == ErrorCode::Overloaded && error.is_shed && error.retry_after_ms > 0);
+    }
+
+    #[test]
     fn requests_that_the_worker_does_not_take_are_refused_and_never_reach_it() {
         let (inbox, start) = (Inbox::default(), MonotonicTime(0));
         let create_closure = || Event::TerminalClosed { connection: ConnectionId(2) };
@@ -119,7 +138,7 @@ mod tests {
         inbox.push_events(start + BURST_DURATION / 2, vec![create_request(2, Duration::ZERO)]);
 
         let (now, mut refusals) = (inbox.poll_timeout().unwrap(), Vec::new());
-        inbox.refuse_overdue(now, |connection, frame| refusals.push((connection, frame)));
+        inbox.refuse_overdue(now, false, |connection, frame| refusals.push((connection, frame)));
         let refusal = ServerFrame::Response { id: 1, result: Err(ErrorCode::Unavailable.into()) };
         assert_eq!(refusals, [(CONNECTION, refusal)]);
 

@@ -5,25 +5,33 @@
 //!
 //! The connections of a divided zone also reach the other workers, by their [`Routes`].
 //!
-//! The component never waits for a worker. It refuses the requests that a blocked worker has not
-//! taken, so that they are answered in time and its inbox stays bounded.
+//! The component never waits for a worker. It refuses
+//! the requests that a worker has not taken, keeps the [`Deadlines`] of the writes that it has taken,
+//! and answers the pings and probes for one that is late. So a client gets each answer in time, and
+//! can tell a slow satellite from a failed one.
 
+mod deadlines;
 mod inbox;
 mod routes;
 
+use std::cell::LazyCell;
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use rustc_hash::FxHashMap;
 use zimra_core::{CachedPage, Input};
 use zimra_protocol::MonotonicTime;
-use zimra_protocol::api::ServerFrame;
+use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_transport::{
     AcceptedSocket, ConnectionId, Endpoint, Event, Service, read_monotonic_clock,
 };
 
+use self::deadlines::Deadlines;
 use self::inbox::Inbox;
 use self::routes::Routes;
+use crate::liveness::Progress;
 use crate::mailbox::Mailbox;
 use crate::runner::Components;
 use crate::satellite::Satellite;
@@ -67,6 +75,7 @@ pub(crate) struct Terminals {
     pub(crate) endpoint: Endpoint,
     satellite: Arc<Satellite>,
     routes: Routes,
+    deadlines: Deadlines,
     /// By worker. Each is created for its first event.
     channels: Vec<Option<Channel>>,
     /// Empty between turns.
@@ -104,21 +113,28 @@ impl Terminals {
             endpoint: Endpoint::new(satellite.network.clone(), Service::Worker(id.worker_index)),
             satellite: satellite.clone(),
             routes: Routes::new(id.worker_index, layout, satellite.shared.cipher.clone()),
+            deadlines: Deadlines::default(),
             channels,
             messages: Vec::new(),
         };
         (terminals, shard)
     }
 
-    /// Returns when the oldest request that its worker has not taken is overdue.
+    /// Returns when the first request is overdue.
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
-        list_pending_inboxes(&self.channels).filter_map(|(_, inbox)| inbox.poll_timeout()).min()
+        let inboxes = list_pending_inboxes(&self.channels);
+        inboxes
+            .filter_map(|(_, inbox)| inbox.poll_timeout())
+            .chain(self.deadlines.poll_timeout())
+            .min()
     }
 
     /// Passes the received events to their workers.
-    pub(crate) fn forward_input(&mut self) {
-        let Self { id, mailbox, endpoint, satellite, routes, channels, .. } = self;
+    pub(crate) fn forward_input(&mut self, is_worker_remote: bool) {
+        let Self { id, mailbox, endpoint, satellite, routes, deadlines, channels, .. } = self;
+        let now = LazyCell::new(read_monotonic_clock);
         for event in endpoint.drain_events() {
+            deadlines.record_event(&event, *now);
             routes.route_event(event, |worker, event| {
                 let channel = channels[usize::from(worker)].get_or_insert_with(|| {
                     let (channel, shard) = Channel::new(*id, mailbox.clone());
@@ -131,10 +147,22 @@ impl Terminals {
         }
         let is_check_due = routes.try_start_check(read_monotonic_clock);
         for (channel, worker) in channels.iter_mut().zip(0..) {
-            if let Some(channel) =
-                channel.as_mut().filter(|it| is_check_due || !it.events.is_empty())
+            let Some(Channel { inbox, events, .. }) = channel else { continue };
+            if is_worker_remote
+                && inbox.is_worker_late_but_serving.load(Relaxed)
+                && !events.is_empty()
+                && satellite.liveness.get_recent_progress(*now) != Progress::Hung
             {
-                channel.inbox.push_events(read_monotonic_clock(), mem::take(&mut channel.events));
+                events.retain(|event| {
+                    let Some((connection, mut answer)) = answer_probe(event) else { return true };
+                    if routes.route_reply(worker, connection, &answer) {
+                        endpoint.send_to_terminal(connection, &mut answer);
+                    }
+                    false
+                });
+            }
+            if is_check_due || !events.is_empty() {
+                inbox.push_events(*now, mem::take(events));
                 satellite.start_worker(worker).request_turn();
             }
         }
@@ -142,21 +170,34 @@ impl Terminals {
 
     pub(crate) fn release_memory(&mut self) {
         self.endpoint.release_memory();
+        self.deadlines.release_memory();
     }
 
     pub(crate) fn refuse_overdue(&mut self) {
-        for (worker, inbox) in list_pending_inboxes(&self.channels) {
+        let Self { endpoint, satellite, routes, deadlines, channels, .. } = self;
+        for (worker, inbox) in list_pending_inboxes(channels) {
             let now = read_monotonic_clock();
             if inbox.poll_timeout().is_none_or(|timeout| now < timeout) {
                 continue;
             }
-            inbox.refuse_overdue(now, |id, frame| {
-                self.routes.route_refusal(worker, id, frame, |mut frame| {
-                    self.endpoint.send_to_terminal(id, &mut frame)
-                })
+            let is_starved = satellite.liveness.get_recent_progress(now) == Progress::Starved;
+            inbox.refuse_overdue(now, is_starved, |id, frame| {
+                let mut send_frame = |mut frame| {
+                    if deadlines.record_reply(id, &frame) {
+                        endpoint.send_to_terminal(id, &mut frame);
+                    }
+                };
+                if !is_starved {
+                    routes.route_refusal(worker, id, frame, send_frame);
+                } else if routes.route_reply(worker, id, &frame) {
+                    send_frame(frame);
+                }
             });
-            let send_frame = |id, mut frame| self.endpoint.send_to_terminal(id, &mut frame);
-            let closures = self.routes.close_streams(worker, send_frame);
+            if is_starved {
+                continue;
+            }
+            let send_frame = |id, mut frame| endpoint.send_to_terminal(id, &mut frame);
+            let closures = routes.close_streams(worker, send_frame);
             if !closures.is_empty() {
                 inbox.push_events(now, closures);
             }
@@ -168,15 +209,14 @@ impl Terminals {
     /// components for this thread to `arrivals`.
     pub(crate) fn write_output(&mut self, is_worker_remote: bool, arrivals: &mut Vec<Components>) {
         let endpoint = &mut self.endpoint;
-        if !self.mailbox.take_messages(&mut self.messages) && endpoint.is_idle() {
-            return;
-        }
+        let has_messages = self.mailbox.take_messages(&mut self.messages);
         for message in self.messages.drain(..) {
             match message {
                 Message::Socket(socket) => endpoint.adopt_socket(socket),
                 Message::Replies(worker, mut replies) => {
                     encode_replies(endpoint, &mut replies, |connection, frame| {
                         self.routes.route_reply(worker, connection, frame)
+                            && self.deadlines.record_reply(connection, frame)
                     });
                     if (is_worker_remote || worker != self.id.worker_index)
                         && let Some(channel) = &self.channels[usize::from(worker)]
@@ -190,7 +230,48 @@ impl Terminals {
                 }
             }
         }
-        endpoint.flush_output();
+        if self.deadlines.poll_timeout().is_some() {
+            self.deadlines.answer_expired(read_monotonic_clock(), |connection, mut frame| {
+                endpoint.send_to_terminal(connection, &mut frame)
+            });
+        }
+        if has_messages || !endpoint.is_idle() {
+            endpoint.flush_output();
+        }
+    }
+}
+
+/// Returns the answer of a worker that serves, if `event` is a ping or a probe.
+fn answer_probe(event: &Event) -> Option<(ConnectionId, ServerFrame)> {
+    let Event::TerminalFrame { connection, frame, .. } = event else { return None };
+    match frame {
+        ClientFrame::Ping => Some((*connection, ServerFrame::Pong)),
+        ClientFrame::Probe { .. } => Some((*connection, ServerFrame::Serving)),
+        _ => None,
+    }
+}
+
+/// Passes each socket to the next shard of its worker, so that no handshake waits for a worker's turn.
+#[derive(Default)]
+pub(crate) struct SocketDistributor {
+    /// By worker.
+    socket_counts: FxHashMap<u8, usize>,
+}
+
+impl SocketDistributor {
+    pub(crate) fn send_socket(
+        &mut self,
+        satellite: &Arc<Satellite>,
+        worker_index: u8,
+        socket: AcceptedSocket,
+    ) {
+        let socket_count = self.socket_counts.entry(worker_index).or_default();
+        let id = ShardId { worker_index, index: *socket_count % SHARD_COUNT };
+        satellite.get_terminals_mailbox(id).offer_messages([Message::Socket(socket)]);
+        if *socket_count < SHARD_COUNT {
+            satellite.start_worker(worker_index).send_message(worker::Message::StartTerminals(id));
+        }
+        *socket_count += 1;
     }
 }
 
@@ -243,31 +324,19 @@ pub(crate) struct TerminalShards {
     worker_index: u8,
     /// The worker's own, each created for its first socket, and those of others that route events here.
     shards: Vec<Shard>,
-    socket_count: usize,
     /// Empty between turns.
     events: Vec<Event>,
 }
 
 impl TerminalShards {
     pub(crate) fn new(worker_index: u8) -> Self {
-        Self { worker_index, shards: Vec::new(), socket_count: 0, events: Vec::new() }
+        Self { worker_index, shards: Vec::new(), events: Vec::new() }
     }
 
-    /// Passes `socket` to the worker's next shard. Returns that shard's component if it is new.
-    pub(crate) fn adopt_socket(
-        &mut self,
-        socket: AcceptedSocket,
-        satellite: &Arc<Satellite>,
-    ) -> Option<Terminals> {
-        let id =
-            ShardId { worker_index: self.worker_index, index: self.socket_count % SHARD_COUNT };
-        let terminals = (self.socket_count < SHARD_COUNT).then(|| {
-            let (terminals, shard) = Terminals::new(id, satellite);
-            self.add_shard(shard);
-            terminals
-        });
-        self.socket_count += 1;
-        satellite.get_terminals_mailbox(id).offer_messages([Message::Socket(socket)]);
+    /// Adds the worker's own shard `id`, and returns its component.
+    pub(crate) fn start_shard(&mut self, id: ShardId, satellite: &Arc<Satellite>) -> Terminals {
+        let (terminals, shard) = Terminals::new(id, satellite);
+        self.add_shard(shard);
         terminals
     }
 
@@ -317,7 +386,13 @@ impl TerminalShards {
     }
 
     /// Passes the replies of this turn to the shards.
-    pub(crate) fn flush_replies(&mut self) {
+    pub(crate) fn flush_replies(&mut self, is_late_but_serving: bool) {
+        for Shard { inbox, .. } in &self.shards {
+            // A store would take the cache line from the terminals' thread in every turn.
+            if inbox.is_worker_late_but_serving.load(Relaxed) != is_late_but_serving {
+                inbox.is_worker_late_but_serving.store(is_late_but_serving, Relaxed);
+            }
+        }
         for shard in self.shards.iter_mut().filter(|it| !it.unsent_replies.is_empty()) {
             let next_replies = Vec::with_capacity(shard.unsent_replies.len());
             let replies = mem::replace(&mut shard.unsent_replies, next_replies);

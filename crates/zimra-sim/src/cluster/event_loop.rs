@@ -190,7 +190,7 @@ impl EventLoop {
             {
                 spent_bytes += frame.len();
                 reads.peer_frames.push((from, priority, frame.len()));
-                core.handle_input(Input::PeerFrame { from, frame });
+                core.handle_input(Input::PeerFrame { from, frame, age: Duration::ZERO });
             }
             spent_bytes += READ_COST_BYTES;
             peer.fill_socket(scale);

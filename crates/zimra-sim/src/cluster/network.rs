@@ -97,7 +97,7 @@ impl Cluster {
             return self.record_dropped_frame(frame);
         }
         if from == to.satellite || self.machines.is_none() {
-            return self.push_input(to, Input::PeerFrame { from, frame });
+            return self.push_input(to, Input::PeerFrame { from, frame, age: Duration::ZERO });
         }
         let scale = self.get_cost_scale() as usize;
         if let Some(worker) = self.ensure_worker(to) {

@@ -242,7 +242,8 @@ fn attempts_carry_the_elapsed_time_until_the_first_signal() {
     let network = harness.get_network();
     let hedge_delay_ms = network.requests[1].time_ms - network.requests[0].time_ms;
     assert!(hedge_delay_ms >= 500);
-    assert_eq!(network.elapsed_times_ms[..3], [200, hedge_delay_ms + 200, 0]);
+    let allowance_ms = 200 + 6 * ROUND_TRIP_MS;
+    assert_eq!(network.elapsed_times_ms[..3], [allowance_ms, hedge_delay_ms + allowance_ms, 0]);
 }
 
 #[test]

@@ -8,5 +8,6 @@ mod retries;
 mod scheduled_links;
 mod scheduled_network;
 mod slow_links;
+mod slow_satellites;
 mod streams;
 mod time_limits;

@@ -17,14 +17,14 @@ use crate::event_buffer::{
     BatchReceiver, MAX_EXTRA_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, create_buffer,
 };
 
-struct Reader {
+pub(super) struct Reader {
     key: u64,
     batches: BatchReceiver,
     event_count: u64,
 }
 
 impl Reader {
-    fn open(harness: &mut Harness, key: u64) -> Self {
+    pub(super) fn open(harness: &mut Harness, key: u64) -> Self {
         let (batches, receiver) = create_buffer();
         let (token, timeout) = (TOKEN, TIMEOUT);
         harness.send_command(Command::OpenStream {
@@ -40,7 +40,7 @@ impl Reader {
     }
 
     /// Checks that the buffered events are consecutive, and returns the number read in total.
-    fn read_events(&mut self, harness: &mut Harness) -> Result<u64, ErrorCode> {
+    pub(super) fn read_events(&mut self, harness: &mut Harness) -> Result<u64, ErrorCode> {
         while let Some(Some(batch)) = self.batches.next().now_or_never() {
             for event in batch.map_err(|error| error.code)?.events {
                 let EventBody::Read { sequence, .. } = event.body else { unreachable!() };

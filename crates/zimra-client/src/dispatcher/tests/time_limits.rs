@@ -36,6 +36,14 @@ fn first_answer_leaves_time_for_a_retransmission_unless_the_client_answers_in_ti
 }
 
 #[test]
+fn first_answer_leaves_time_for_a_retransmission_in_each_direction() {
+    let mut harness = Harness::start(0);
+    harness.execute_write().0.unwrap();
+    let answer_ms = 1800 - harness.get_network().elapsed_times_ms[0] + ROUND_TRIP_MS;
+    assert!(answer_ms + 2 * (200 + ROUND_TRIP_MS) < 2000, "answer_ms = {answer_ms}");
+}
+
+#[test]
 fn retry_signal_has_a_delay_while_no_satellite_runs() {
     let mut harness = Harness::start(0);
     let owner = harness.tenure.owner;

@@ -276,7 +276,10 @@ impl<T> Admission<T> {
         for (class, name) in self.classes.iter_mut().zip(WorkClass::ALL) {
             let burst_count = if name == WorkClass::Write && do_reads_wait { 2 } else { 1 };
             let standing_time = class.update_standing_time(BURST_DURATION * burst_count);
-            let is_standing = is_network_congested || standing_time.is_some();
+            // So is a machine's run queue. A burst that it delays would only slow the answers of all satellites.
+            let is_machine_congested = class.run_queue_wait > MAX_STANDING_DELAY;
+            let is_standing =
+                is_network_congested || is_machine_congested || standing_time.is_some();
             // Clients batch for this long too, which must outlast the queue and its measurement.
             let delay = standing_time.unwrap_or_default().max(2 * queue_delay);
             let delay = delay.clamp(MAX_STANDING_DELAY, 2 * BURST_DURATION);

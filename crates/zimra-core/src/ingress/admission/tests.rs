@@ -244,7 +244,7 @@ fn punctual_worker_of_a_saturated_machine_sheds_writes_but_no_trickle_or_cached_
 }
 
 #[test]
-fn light_worker_of_a_collapsing_machine_serves_a_burst_and_then_only_cached_reads() {
+fn light_worker_of_a_collapsing_machine_serves_only_cached_reads() {
     let mut model = Model::new();
     (model.admission.slowdown, model.fixed_cost) = (Slowdown(20.0), Duration::from_millis(50));
     for _ in 0..100 {
@@ -253,7 +253,7 @@ fn light_worker_of_a_collapsing_machine_serves_a_burst_and_then_only_cached_read
         model.run_turn();
     }
     let [writes, reads] = model.outcomes;
-    assert!((20..=22).contains(&writes.started_count), "{}", writes.started_count);
+    assert_eq!(writes.started_count, 0);
     assert_eq!(reads.started_count, 400);
 }
 
