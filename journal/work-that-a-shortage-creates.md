@@ -1,6 +1,6 @@
 # The work that a shortage of CPU time creates
 
-**Open.** `starved_machine` still breaks P5. This entry has the counts, four small changes, and what stands in the way.
+**Open.** `starved_machine` still breaks P5. This entry has the counts, four small changes, and what stands in the way. [A later change](sleeping-light-satellites.md) removed most of that work.
 
 ## Where the time goes
 

@@ -1,6 +1,7 @@
 //! [`Deadlines`]: answers the writes that their worker has not answered in time.
 //!
-//! A worker answers a write before its deadline, but only if it has a turn then. Each request still
+//! A worker answers a write at its deadline, but only if it has a turn then. Only the worker can say that
+//! nothing was written, so a write waits for as long as its worker keeps replying. Each request
 //! gets exactly one response, because the worker's later one is dropped.
 
 use std::collections::hash_map::Entry;
@@ -12,6 +13,8 @@ use zimra_protocol::api::{ClientFrame, ServerFrame};
 use zimra_protocol::{ErrorCode, MonotonicTime, WorkClass};
 use zimra_transport::{ConnectionId, Event};
 
+/// A worker that is not late answers within this time of a deadline, or of its last replies.
+const GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// The least time between two scans of the unanswered writes.
 const SCAN_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -19,7 +22,10 @@ type RequestKey = (ConnectionId, u64);
 
 #[derive(Default)]
 pub(super) struct Deadlines {
-    unanswered: FxHashMap<RequestKey, MonotonicTime>,
+    /// Each with its worker and its deadline.
+    unanswered: FxHashMap<RequestKey, (u8, MonotonicTime)>,
+    /// By worker.
+    reply_times: FxHashMap<u8, MonotonicTime>,
     /// The responses to drop. A client repeats a request with the same id.
     dropped_counts: FxHashMap<RequestKey, u32>,
     /// It is valid while a write is unanswered.
@@ -28,16 +34,22 @@ pub(super) struct Deadlines {
 
 impl Deadlines {
     /// Starts the timeout of `event` at `now`, if it is a write without a password.
-    pub(super) fn record_event(&mut self, event: &Event, now: MonotonicTime) {
+    pub(super) fn record_event(&mut self, worker: u8, event: &Event, now: MonotonicTime) {
         if let Event::TerminalFrame { connection, frame, queue_delay } = event
             && let ClientFrame::Request { id, request, elapsed_ms } = frame
             && request.operation.get_work_class() == WorkClass::Write
         {
             let elapsed = *queue_delay + Duration::from_millis((*elapsed_ms).into());
             let deadline = now + REQUEST_TIMEOUT.saturating_sub(elapsed);
-            self.scan_at = self.poll_timeout().map_or(deadline, |it| it.min(deadline));
-            self.unanswered.insert((*connection, *id), deadline);
+            let due_at = deadline + GRACE_PERIOD;
+            self.scan_at = self.poll_timeout().map_or(due_at, |it| it.min(due_at));
+            self.unanswered.insert((*connection, *id), (worker, deadline));
         }
+    }
+
+    /// Records that a turn of `worker` has ended with replies.
+    pub(super) fn record_turn(&mut self, worker: u8, now: MonotonicTime) {
+        self.reply_times.insert(worker, now);
     }
 
     /// Returns whether the terminal gets this `frame` of a worker.
@@ -60,7 +72,7 @@ impl Deadlines {
         (!self.unanswered.is_empty()).then_some(self.scan_at)
     }
 
-    /// Passes the response to each write whose deadline has passed to `send_frame`.
+    /// Passes the response to each write whose worker is silent beyond its deadline to `send_frame`.
     pub(super) fn answer_expired(
         &mut self,
         now: MonotonicTime,
@@ -69,13 +81,18 @@ impl Deadlines {
         if self.poll_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        for (key @ (connection, id), _) in self.unanswered.extract_if(|_, it| *it <= now) {
+        let get_due_time = |&(worker, deadline): &(u8, MonotonicTime)| {
+            self.reply_times.get(&worker).map_or(deadline, |it| deadline.max(*it)) + GRACE_PERIOD
+        };
+        for (key @ (connection, id), _) in
+            self.unanswered.extract_if(|_, it| get_due_time(it) <= now)
+        {
             *self.dropped_counts.entry(key).or_default() += 1;
             let result = Err(ErrorCode::OutcomeUnknown.into());
             send_frame(connection, ServerFrame::Response { id, result });
         }
-        let first_deadline = self.unanswered.values().copied().min().unwrap_or(now);
-        self.scan_at = first_deadline.max(now + SCAN_INTERVAL);
+        let first_due_at = self.unanswered.values().map(get_due_time).min().unwrap_or(now);
+        self.scan_at = first_due_at.max(now + SCAN_INTERVAL);
     }
 
     pub(super) fn release_memory(&mut self) {
@@ -102,24 +119,39 @@ mod tests {
     }
 
     #[test]
+    fn expired_write_waits_for_the_refusal_of_a_worker_that_keeps_replying() {
+        let (mut deadlines, mut now) = (Deadlines::default(), MonotonicTime(0));
+        deadlines.record_event(0, &create_write(1, 1800), now);
+        deadlines.record_event(1, &create_write(2, 1800), now);
+        let mut responses = Vec::new();
+        for _ in 0..10 {
+            deadlines.record_turn(0, now);
+            now = now + GRACE_PERIOD / 2;
+            deadlines.answer_expired(now, |_, frame| responses.push(frame));
+        }
+        let result = Err(ErrorCode::OutcomeUnknown.into());
+        assert_eq!(responses, [ServerFrame::Response { id: 2, result }]);
+    }
+
+    #[test]
     fn each_attempt_of_a_write_gets_one_response_by_its_deadline() {
         let (mut deadlines, start) = (Deadlines::default(), MonotonicTime(0));
         let create_success = |id| ServerFrame::Response { id, result: Ok(Response::Done) };
         for (id, elapsed_ms) in [(1, 0), (2, 800), (3, 0)] {
-            deadlines.record_event(&create_write(id, elapsed_ms), start);
+            deadlines.record_event(0, &create_write(id, elapsed_ms), start);
         }
         assert!(deadlines.record_reply(CONNECTION, &create_success(3)));
         let mut responses = Vec::new();
         while let Some(now) = deadlines.poll_timeout() {
             deadlines.answer_expired(now, |_, frame| responses.push((frame, now - start)));
         }
-        let expected_responses = [(2, 1000), (1, 1800)].map(|(id, time_ms)| {
+        let expected_responses = [(2, 1100), (1, 1900)].map(|(id, time_ms)| {
             let result = Err(ErrorCode::OutcomeUnknown.into());
             (ServerFrame::Response { id, result }, Duration::from_millis(time_ms))
         });
         assert_eq!(responses, expected_responses);
 
-        deadlines.record_event(&create_write(1, 0), start + REQUEST_TIMEOUT);
+        deadlines.record_event(0, &create_write(1, 0), start + REQUEST_TIMEOUT);
         let is_sent = [(); 2].map(|()| deadlines.record_reply(CONNECTION, &create_success(1)));
         assert_eq!((is_sent, deadlines.poll_timeout()), ([false, true], None));
     }

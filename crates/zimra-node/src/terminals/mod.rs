@@ -134,7 +134,6 @@ impl Terminals {
         let Self { id, mailbox, endpoint, satellite, routes, deadlines, channels, .. } = self;
         let now = LazyCell::new(read_monotonic_clock);
         for event in endpoint.drain_events() {
-            deadlines.record_event(&event, *now);
             routes.route_event(event, |worker, event| {
                 let channel = channels[usize::from(worker)].get_or_insert_with(|| {
                     let (channel, shard) = Channel::new(*id, mailbox.clone());
@@ -142,6 +141,7 @@ impl Terminals {
                     satellite.start_worker(worker).send_message(message);
                     channel
                 });
+                deadlines.record_event(worker, &event, *now);
                 channel.events.push(event);
             });
         }
@@ -214,6 +214,7 @@ impl Terminals {
             match message {
                 Message::Socket(socket) => endpoint.adopt_socket(socket),
                 Message::Replies(worker, mut replies) => {
+                    self.deadlines.record_turn(worker, read_monotonic_clock());
                     encode_replies(endpoint, &mut replies, |connection, frame| {
                         self.routes.route_reply(worker, connection, frame)
                             && self.deadlines.record_reply(connection, frame)
