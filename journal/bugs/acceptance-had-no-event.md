@@ -10,4 +10,4 @@ api3-5. Found by a model tester of the API.
 
 **Cost.** One lookup in the table of unused rows for each of them.
 
-**Test.** `read_or_send_that_accepts_a_request_has_one_settings_event`.
+**Test.** `read_or_send_that_accepts_a_request_has_one_settings_event`. Two tests of the event stream accept a request, and now expect the event too.

@@ -10,4 +10,4 @@ api3-1. Found by a model tester of the API.
 
 **Cost.** A member that an admin removes and adds again accepts the group again, unless it follows that admin. A full inbox can evict such a row as an unused one.
 
-**Test.** `each_addition_to_a_group_needs_its_own_acceptance`.
+**Test.** `each_addition_to_a_group_needs_its_own_acceptance`. The checker of `tests/promise_audit` now also counts an acceptance only for its own period.

@@ -880,21 +880,34 @@ class ConversationChecker:
         current = [adder for sequence, adder in additions if sequence <= last_sequence][-1:]
         return {*current, *(adder for sequence, adder in additions if last_sequence < sequence <= latest)}
 
+    def record_acceptance(self, write):
+        """Records the last sequence that the row is known to have had when `write` accepted it."""
+        key = write.user, write.arguments["conversation"]
+        sequence = write.arguments.get("sequence") or (write.result or {}).get("sequence", 0)
+        self.accepted_sequences.add_value(key, write.ack_time, max(sequence, self.known_sequences.get_bound(key, write.first_start)))
+
+    def is_accepted(self, user, conversation, start, end):
+        """Returns whether `user` has accepted, before `start`, each membership that can have begun by `end`."""
+        latest = self.list_possible_sequences(conversation, end, end)[-1]
+        rejoin_sequence = max((it + 1 for it in self.logs[conversation].joins.get(user, [])[1:] if it < latest), default=0)
+        return self.accepted_sequences.get_bound((user, conversation), start) >= rejoin_sequence
+
     def check_row_settings(self):
         history = self.history
-        mutes, hidings, first_uses = defaultdict(lambda: Register(None)), defaultdict(lambda: Register(False)), EarliestTimes()
-        hide_writes = defaultdict(list)
+        mutes, hidings = defaultdict(lambda: Register(None)), defaultdict(lambda: Register(False))
+        hide_writes, self.accepted_sequences = defaultdict(list), LowerBounds(-1)
         for write in history.writes["set_row"]:
             key = write.user, write.arguments["conversation"]
             if "state" in write.arguments:
                 hidings[key].add_write(write, write.arguments["state"] == "hidden")
                 hide_writes[key] += [write] * (write.arguments["state"] == "hidden" and write.is_possible)
-                first_uses.add_time(key, write.ack_time if write.arguments["state"] == "active" else INFINITY)
+                if write.arguments["state"] == "active":
+                    self.record_acceptance(write)
             else:
                 mutes[key].add_write(write, (write.arguments["muted_until"] or "")[:19] or None)
         for write in history.list_writes("send", "mark_read"):
-            first_uses.add_time((write.user, write.arguments["conversation"]), write.ack_time)
-        self.hidings, self.first_uses, use_starts = hidings, first_uses, EarliestTimes()
+            self.record_acceptance(write)
+        self.hidings, use_starts = hidings, EarliestTimes()
         for write in history.writes_by_id.values():
             conversations = [
                 write.arguments.get("conversation"),
@@ -950,7 +963,7 @@ class ConversationChecker:
                 )
             if row["state"] == "request":
                 is_possible = any(
-                    first_uses[key] > call["start"]
+                    not self.is_accepted(*key, *interval)
                     and False in history.follows[user, it].get_values(*interval)
                     or it in history.deletion_starts
                     for it in initiators
@@ -1031,7 +1044,7 @@ class ConversationChecker:
                         *(log.founders if not log.is_group else (it for it in log.visible if it in history.deletion_starts)),
                     ]
                     start = previous[key][0]["start"]
-                    if self.first_uses[key] > start:
+                    if not self.is_accepted(*key, start, call["end"]):
                         keys += [(call["user"], it) for it in (None, *self.list_initiators(*key, row["last_sequence"], call["end"]))]
                     has_cause = history.get_settle_time(log.creation.end) > start or any(
                         causes.get_bound(it, call["end"]) > start for it in keys

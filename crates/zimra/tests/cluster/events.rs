@@ -107,6 +107,7 @@ fn r16_other_device_sees_read_position_and_deletion_until_revoked() {
 
     user.expect_success("PUT", &format!("/v1/conversations/{id}/read"), "", json!({"sequence": 1}));
     assert_eq!(reader.read_event("read"), json!({"conversation_id": id, "sequence": 1}));
+    assert_eq!(reader.read_event("settings"), json!({"conversation_id": id}));
     peer.expect_success("DELETE", &format!("/v1/conversations/{id}/messages/1"), "", Value::Null);
     assert_eq!(reader.read_event("conversation")["deleted_sequence"], 1);
     user.expect_success("DELETE", &format!("/v1/sessions/{session_id}"), "", Value::Null);
@@ -155,6 +156,7 @@ fn app_catches_up_and_sends_its_queue_with_few_bytes() {
     }
     let message = reader.read_event("message");
     assert_eq!([&message["text"], &message["reply_to_sequence"]], [&json!("queued"), &json!(1)]);
+    assert_eq!(reader.read_event("settings"), json!({"conversation_id": id}));
     assert_eq!(reader.read_event("read")["sequence"], 2);
     assert_eq!(user.get("/v1/conversations")["items"][0]["unread_count"], 3);
 }
