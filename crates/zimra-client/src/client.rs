@@ -223,8 +223,8 @@ impl Client {
         flow.unwrap_or(Flow::from_id(token.session_id.0))
     }
 
-    pub(crate) fn has_scheduler(&self) -> bool {
-        self.shared.status.lock().has_scheduler
+    pub(crate) fn get_windows(&self) -> Option<[u32; 2]> {
+        self.shared.status.lock().windows
     }
 
     /// Returns whether a connection to a satellite is established.

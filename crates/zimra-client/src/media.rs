@@ -42,16 +42,25 @@ impl Default for Transfers {
 struct Direction<'a> {
     session: &'a Session,
     parts: &'a FileParts,
+    /// Among the client's windows.
+    index: usize,
 }
 
 impl<'a> Direction<'a> {
-    fn get_request_limit(self) -> u32 {
-        self.parts.get_request_limit(self.session.get_client().has_scheduler())
+    fn get_window(self) -> Option<u32> {
+        Some(self.session.get_client().get_windows()?[self.index])
     }
 
-    async fn reserve_part(self, size_bytes: u32) -> Permits<'a> {
-        let has_scheduler = self.session.get_client().has_scheduler();
-        self.parts.reserve_part(self.session.get_flow(), size_bytes, has_scheduler).await
+    fn get_part_size(self) -> u32 {
+        self.parts.get_part_size(self.get_window())
+    }
+
+    fn get_request_limit(self) -> u32 {
+        self.parts.get_request_limit(self.get_window())
+    }
+
+    async fn reserve_part(self, size_bytes: Option<u32>) -> Permits<'a> {
+        self.parts.reserve_part(self.session.get_flow(), size_bytes, self.get_window()).await
     }
 
     /// Runs `transfer`, which carries `size_bytes` if it succeeds.
@@ -73,8 +82,8 @@ impl<'a> Direction<'a> {
         let (mut transfers, mut outputs) = (FuturesOrdered::new(), Vec::new());
         for Range { mut start, end } in ranges {
             while start < end {
-                let size_bytes = self.parts.get_part_size().min(end - start);
-                let mut permits = pin!(self.reserve_part(size_bytes));
+                let size_bytes = self.get_part_size().min(end - start);
+                let mut permits = pin!(self.reserve_part(Some(size_bytes)));
                 let permits = loop {
                     tokio::select! {
                         biased;
@@ -107,7 +116,7 @@ impl Session {
     }
 
     fn get_uplink(&self) -> Direction<'_> {
-        Direction { session: self, parts: &self.get_client().get_transfers().uplink }
+        Direction { session: self, parts: &self.get_client().get_transfers().uplink, index: 0 }
     }
 
     /// Uploads a file, and returns once it is on two satellites.
@@ -154,7 +163,7 @@ impl Session {
     ) -> Result<Media, Error> {
         let uplink = self.get_uplink();
         let mut upload: Upload = if file.byte_count <= uplink.get_request_limit() {
-            let permits = uplink.reserve_part(file.byte_count).await;
+            let permits = uplink.reserve_part(Some(file.byte_count)).await;
             let content = Some(FileBytes(content.clone()));
             let request = MediaRequest::CreateUpload { purpose, file, content };
             let creation = self.execute_with_key(request, Some(key.clone()));
@@ -212,10 +221,10 @@ impl Session {
         }
         // Only the satellite knows the file's size, so it accepts the last piece before any other is sent.
         let uplink = self.get_uplink();
-        let last_start = (end.saturating_sub(uplink.parts.get_part_size()))
+        let last_start = (end.saturating_sub(uplink.get_part_size()))
             .next_multiple_of(MEDIA_BLOCK_BYTES)
             .max(offset);
-        let permits = uplink.reserve_part(end - last_start).await;
+        let permits = uplink.reserve_part(Some(end - last_start)).await;
         let bytes = FileBytes(content.slice((last_start - offset) as usize..));
         let last_piece =
             self.execute::<()>(MediaRequest::WritePart { upload_id, offset: last_start, bytes });
@@ -263,7 +272,7 @@ impl Session {
         range: Range<u32>,
     ) -> Result<(Media, Bytes), Error> {
         let Transfers { downlink, download_permits, .. } = self.get_client().get_transfers();
-        let downlink = Direction { session: self, parts: downlink };
+        let downlink = Direction { session: self, parts: downlink, index: 1 };
         let read_part = |part: Range<u32>| {
             let (offset, limit_bytes) = (part.start, part.len() as u32);
             self.execute::<(Media, Bytes)>(MediaRequest::ReadMedia {
@@ -273,7 +282,7 @@ impl Session {
             })
         };
         let size_bytes = downlink.get_request_limit().min(range.len() as u32).max(1);
-        let permits = downlink.reserve_part(size_bytes).await;
+        let permits = downlink.reserve_part(None).await;
         let start = range.start.min(u32::MAX - size_bytes);
         let (media, mut first_part) = read_part(start..start + size_bytes).await?;
         downlink.parts.record_part(first_part.len());

@@ -171,8 +171,8 @@ impl Network for Sockets {
         self.sockets.shrink_to_fit();
     }
 
-    fn has_scheduler(&self, satellite: SatelliteId) -> bool {
-        self.find_scheduler(satellite).is_some_and(TerminalScheduler::is_enabled)
+    fn get_windows(&self, satellite: SatelliteId) -> Option<[u32; 2]> {
+        self.find_scheduler(satellite)?.get_windows(self.now)
     }
 
     fn is_link_busy(&self, satellite: SatelliteId) -> bool {

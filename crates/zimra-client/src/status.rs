@@ -93,8 +93,8 @@ pub(crate) struct Status {
     pub(crate) statistics: Statistics,
     pub(crate) changes: VecDeque<SatelliteChange>,
     pub(crate) is_connected: bool,
-    /// Whether the newest connection has a link scheduler.
-    pub(crate) has_scheduler: bool,
+    /// Of the uplink and the downlink, unless the satellite has no scheduler.
+    pub(crate) windows: Option<[u32; 2]>,
     /// Of the sessions that have competed for the link.
     pub(crate) flows: FxHashMap<SessionId, Flow>,
     pub(crate) connection_error: Option<String>,

@@ -17,7 +17,7 @@ impl<N: Network> Context<N> {
     pub(super) fn select_flow(&mut self, class: TrafficClass, session_id: SessionId) -> Flow {
         let (primary, now) = (self.router.get_primary(), self.now.monotonic);
         let (network, own_flow) = (self.pool.read_network(), Flow::from_id(session_id.0));
-        let is_file = class == TrafficClass::File && network.has_scheduler(primary);
+        let is_file = class == TrafficClass::File && network.get_windows(primary).is_some();
         if !is_file && !network.is_link_busy(primary) {
             return own_flow;
         }

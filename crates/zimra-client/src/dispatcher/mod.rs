@@ -82,8 +82,9 @@ pub trait Network {
     fn close_connection(&mut self, satellite: SatelliteId);
     /// Reports that a handshake or ping has timed out.
     fn log_timeout(&mut self, _satellite: SatelliteId) {}
-    fn has_scheduler(&self, _satellite: SatelliteId) -> bool {
-        false
+    /// Returns the windows of the uplink and the downlink.
+    fn get_windows(&self, _satellite: SatelliteId) -> Option<[u32; 2]> {
+        None
     }
     /// Returns whether frames wait for the link, and are making progress.
     fn is_link_busy(&self, _satellite: SatelliteId) -> bool {

@@ -252,7 +252,7 @@ impl<N: Network> Pool<N> {
         let mut status = self.status.lock();
         status.statistics.connection_count += 1;
         status.is_connected = true;
-        status.has_scheduler = self.network.has_scheduler(satellite);
+        status.windows = self.network.get_windows(satellite);
     }
 
     pub(super) fn record_frame(

@@ -64,8 +64,12 @@ impl<N: Network> Context<N> {
         expiries.push_back((expires_at, id));
     }
 
-    /// Stops the transfer of a request that has ended.
+    /// Stops the transfer of a request that has ended. After a part of a file, it reports the windows for the next.
     pub(super) fn end_transfer(&mut self, id: FrameId, is_unanswered: bool) {
+        if id.get_class() == TrafficClass::File {
+            let windows = self.pool.read_network().get_windows(self.router.get_primary());
+            self.status.lock().windows = windows;
+        }
         self.transfers.by_key.remove(&id.get_key());
         self.pool.get_network().release_transfer(id, is_unanswered);
     }

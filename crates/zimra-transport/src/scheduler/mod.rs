@@ -175,11 +175,6 @@ impl<S, R> Default for LinkScheduler<S, R> {
 }
 
 impl<S: ScheduledFrame, R: ScheduledFrame> LinkScheduler<S, R> {
-    /// Returns whether the remote end has a scheduler too.
-    pub fn is_enabled(&self) -> bool {
-        self.is_enabled
-    }
-
     /// Sends `frame`, or queues it. After an error, nothing of it is sent.
     pub fn send_frame(
         &mut self,
@@ -216,10 +211,12 @@ impl<S: ScheduledFrame, R: ScheduledFrame> LinkScheduler<S, R> {
             None | Some(LinkFrame::Dropped { .. }) => frame,
             Some(&LinkFrame::Credit { received_bytes, window_bytes }) => {
                 self.is_enabled = true;
-                if self.sender.has_unacknowledged_fragment() {
+                let has_fragment = self.sender.has_unacknowledged_fragment();
+                self.sender.handle_credit(received_bytes, window_bytes);
+                // After a fall of the rate, whole frames exceed the new window.
+                if has_fragment || self.sender.count_free_bytes() == 0 {
                     self.busy_until = now + BUSY_DURATION;
                 }
-                self.sender.handle_credit(received_bytes, window_bytes);
                 return Ok(None);
             }
             Some(&LinkFrame::Release { id }) => {
@@ -290,6 +287,12 @@ impl TerminalScheduler {
         let (downlink, uplink_window_bytes) = (self.receiver.rate, self.sender.window_bytes);
         let is_better = downlink.get_window_bytes(now) >= estimate.downlink.get_window_bytes(now);
         if is_better { LinkEstimate { downlink, uplink_window_bytes } } else { estimate }
+    }
+
+    /// Returns the windows of the uplink and the downlink, unless the satellite has no scheduler.
+    pub fn get_windows(&self, now: MonotonicTime) -> Option<[u32; 2]> {
+        self.is_enabled
+            .then(|| [self.sender.window_bytes, self.receiver.rate.get_window_bytes(now)])
     }
 
     /// Returns whether frames have waited for a window in either direction, and are making progress.

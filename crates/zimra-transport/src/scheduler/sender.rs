@@ -42,7 +42,7 @@ impl Sender {
         (self.window_bytes as usize / 8).clamp(MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES)
     }
 
-    fn count_free_bytes(&self) -> usize {
+    pub(super) fn count_free_bytes(&self) -> usize {
         let window_bytes = (self.window_bytes as usize).max(MIN_WINDOW_BYTES);
         window_bytes.saturating_sub((self.sent_bytes - self.acknowledged_bytes) as usize)
     }

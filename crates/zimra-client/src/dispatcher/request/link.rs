@@ -12,8 +12,8 @@ use crate::dispatcher::{Context, Network, ReplySender};
 
 /// Any refusal has arrived by this age of an attempt, so its response is waiting for the link.
 const MAX_REFUSAL_DELAY: Duration = Client::DEFAULT_WRITE_TIMEOUT.saturating_add(MAX_LINK_DELAY);
-/// After this many retry signals, waiting for the link earns the time for no further attempt.
-const MAX_SIGNAL_COUNT: u32 = 4;
+/// After this many attempts, waiting for the link earns the time for no further one.
+const MAX_TRANSMISSION_COUNT: u32 = 4;
 
 impl<R: ReplySender> PendingRequest<R> {
     fn list_sent_attempts(&self) -> impl Iterator<Item = &Attempt> {
@@ -50,14 +50,17 @@ impl<R: ReplySender> PendingRequest<R> {
     /// Keeps a request for bytes of a file from timing out while it waits for a link that makes progress.
     pub(in crate::dispatcher) fn extend_deadline<N: Network>(&mut self, context: &Context<N>) {
         let (now, network) = (context.now.monotonic, context.pool.read_network());
-        let is_waiting = |attempt: &&Attempt| {
-            self.id.get_class() == TrafficClass::File && network.is_link_busy(attempt.satellite)
+        let is_waiting = |&&Attempt { satellite, .. }: &&Attempt| {
+            self.id.get_class() == TrafficClass::File
+                && (network.is_link_busy(satellite)
+                    || context.pool.get_slow_rate(satellite, now).is_some())
         };
         let Some(attempt) = self.list_sent_attempts().find(is_waiting) else { return };
         let is_transferring = now - attempt.started_at >= MAX_REFUSAL_DELAY
             || self.get_transfer_state(attempt, context) == TransferState::Downloading;
-        // Otherwise a refusal may still come, and must not earn the time for another attempt.
-        let may_retry = is_transferring && self.trace.signal_count < MAX_SIGNAL_COUNT;
+        // Otherwise the next refusal may still come, and must not earn the time for another attempt.
+        let may_retry = (is_transferring || self.trace.signal_count == 0)
+            && self.transmission_count < MAX_TRANSMISSION_COUNT;
         let extension = if may_retry { self.timeout } else { HEDGE_POLL_INTERVAL };
         self.deadline = self.deadline.max(now + extension);
     }

@@ -223,8 +223,8 @@ impl Network for ScheduledNetwork {
         }
     }
 
-    fn has_scheduler(&self, satellite: SatelliteId) -> bool {
-        self.connections.contains_key(&satellite)
+    fn get_windows(&self, satellite: SatelliteId) -> Option<[u32; 2]> {
+        self.connections.get(&satellite)?.terminal.scheduler.get_windows(self.get_time())
     }
 
     fn is_link_busy(&self, satellite: SatelliteId) -> bool {
