@@ -114,6 +114,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 
 - [One design for calls, deadlines and overload](calls-and-overload.md)
 - [Repeats only on evidence of loss](evidence-of-loss.md)
+- [The return of a busy cell's owner](owners-return.md)
 - [Overload control](overload-control.md)
 - [Tuning admission in the load simulator](admission.md)
 - [Short turns](short-turns.md)

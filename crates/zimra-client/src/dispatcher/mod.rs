@@ -293,6 +293,9 @@ impl<N: Network, R: ReplySender> Dispatcher<N, R> {
         if let Some(token) = request.token
             && let Some(owner) = context.router.poll_probe(context.now, &mut context.rng)
         {
+            if let Some((substitute, cell)) = context.router.find_unwatched_substitute() {
+                context.try_send(substitute, &ClientFrame::WatchLease { cell });
+            }
             self.send_probe(owner, token);
         }
         let deadline = self.context.now.monotonic + timeout;

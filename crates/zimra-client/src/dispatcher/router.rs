@@ -6,6 +6,7 @@
 //!
 //! Shortly before a handoff the client watches the owner's lease, and then changes satellite when the
 //! lease moves. So neither a clock offset nor a late handoff makes a satellite forward its requests.
+//! It also watches the lease of a suspected owner's substitute, which releases it at the owner's return.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -46,6 +47,8 @@ struct TenurePlan {
     /// The tenure, corrected by what the owners have reported about their leases.
     validity: Range<Timestamp>,
     is_watching_lease: bool,
+    /// The satellite that holds the lease in the owner's place, and will report its release.
+    watched_substitute: Option<SatelliteId>,
 }
 
 impl TenurePlan {
@@ -59,6 +62,7 @@ impl TenurePlan {
             connect_ahead_at: tenure.end - lead_time,
             validity: tenure.start..tenure.end,
             is_watching_lease: false,
+            watched_substitute: None,
         }
     }
 }
@@ -161,18 +165,29 @@ impl Router {
         is_due.then_some((self.primary, self.cell))
     }
 
+    /// Returns the primary and the cell whose lease to watch, until a substitute has confirmed that watch.
+    pub(super) fn find_unwatched_substitute(&self) -> Option<(SatelliteId, CellId)> {
+        let TenurePlan { tenure, watched_substitute, .. } = self.plan;
+        (self.primary != tenure.owner && watched_substitute != Some(self.primary))
+            .then_some((self.primary, self.cell))
+    }
+
     /// Keeps `satellite` as the primary until it releases the lease, or is about to set.
     pub(super) fn handle_lease_held(&mut self, satellite: SatelliteId) {
         if self.is_watched(satellite) {
             self.plan.validity.end =
                 self.schedule.get_latest_handoff(self.location, self.plan.tenure);
+        } else if satellite == self.primary && satellite != self.plan.tenure.owner {
+            self.plan.watched_substitute = Some(satellite);
         }
     }
 
-    /// Makes the next [`Self::update_primary`] start the next tenure.
+    /// Makes the next [`Self::update_primary`] start the next tenure, or return to the owner.
     pub(super) fn handle_lease_released(&mut self, satellite: SatelliteId, now: Now) {
         if self.is_watched(satellite) {
             self.plan.validity.end = now.wall;
+        } else if self.plan.watched_substitute.take_if(|it| *it == satellite).is_some() {
+            self.remove_suspect(self.plan.tenure.owner);
         }
     }
 

@@ -177,6 +177,24 @@ fn one_request_is_enough_to_return_to_recovered_owner() {
 }
 
 #[test]
+fn client_returns_to_the_owner_as_soon_as_its_substitute_releases_the_lease() {
+    let mut harness = Harness::start(0);
+    let (owner, network) = (harness.tenure.owner, harness.get_network());
+    let released_at_ms = network.now_ms + 5000;
+    network.released_at_ms = Some(released_at_ms);
+    network.set_behaviour(owner, Behaviour::Dead);
+    harness.measure_worst_latency_ms(30, 100);
+    // No further request causes a probe.
+    harness.run_until(released_at_ms - 100);
+    harness.get_network().set_behaviour(owner, Behaviour::Healthy);
+    let primaries = [99, 1 + ROUND_TRIP_MS].map(|duration_ms| {
+        harness.run_for(duration_ms);
+        harness.status.lock().changes.back().unwrap().to
+    });
+    assert_eq!(primaries.map(|it| it == owner), [false, true]);
+}
+
+#[test]
 fn dead_next_owner_is_skipped() {
     let mut harness = Harness::start(0);
     let next_owner = harness.next_owner;
