@@ -221,7 +221,7 @@ fn first_write_of_any_satellite_reaches_a_cell_beyond_vacant_slots() {
 
 #[test]
 fn distant_post_reaches_a_feed_beyond_vacant_slots_within_ten_seconds() {
-    for (host_count, vacant_count) in VACANT_RUNS {
+    for (host_count, vacant_count) in VACANT_RUNS.into_iter().chain([(5, 390)]) {
         let (mut fixture, reader) = start_beyond_vacant_slots(host_count, vacant_count);
         let holder = fixture.list_running_voters()[0];
         let cluster = &mut fixture.cluster;
