@@ -55,6 +55,12 @@ Steal was 0-30% and differed between the rows, so only large differences count. 
 | `reconnect_in_a_busy_fleet` | Before | Over 100,000 | Many | 158,467 queued writes were never stored; about 20% steal |
 | | Sleep from 4 | 523 | 0 | 79,445 were never stored; about 8% steal |
 | | Sleep from 2 | 70 | 0 | All were stored within 23 s, and no error outlasted the reconnect; no steal |
+| | Sleep from 3, merged with the [link scheduler](link-scheduler.md) and other changes | **96,208** | 0 | All were stored, but only within 72 s; 2-22% steal |
+
+**The merged code is worse than the old in a reconnect.** A small one, with 8,000 sessions and 54,000 queued writes, ran in three builds at a time. The old code had 1,346 late writes, this change alone none,
+and the merged code 2,852 and 4,122. It is not bisected. By reading, a burst waits for the link's first window of 3 KiB after its `elapsed_ms` has been encoded, so no timeout allows for that wait.
+
+`overload.toml` kept P1-P5 and missed 17 criteria, with a stall of the disk of 1 s, and before the [terminals waited for a prompt worker](bugs/starved-worker-answered-late.md).
 
 With `saturation.toml` on one core, two runs had at most 3 late writes, but 21 and 55 violations in all, mostly late events. Two runs of the old code did not finish their read-back.
 
