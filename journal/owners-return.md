@@ -17,10 +17,12 @@ Failed writes, one run of each seed at its measured capacity. Runs are exact, bu
 | Clients watch the substitute's lease, and return when it is released | 176 | 13 | 269 | 98 | 85 | Yes |
 | An elected holder keeps its lease for 5 s | 73 | 0 | | | | No |
 | Both | 0 | 3 | 31 | 608 | 0 | No |
+| The watch, and a holder that waits up to 4 s only while its requests queue | 58 | 0 | 61 | 76 | 0 | No |
 | The watch, and no return during the run | 0 | 3 | | | | No |
 
 - **The watch** is the one that precedes a planned handoff, so satellites of 0.6.0 serve it. If the substitute releases the lease to a third satellite, the client tries the owner in vain, which costs it a hedge or a handshake.
 - **A later return** helps in most seeds, but only moves the second disturbance. In seed 6 it caused an overload that lasted beyond 10 s after the fault. After a needless election, it would also forward all requests for longer.
+- **The wait while requests queue** looks best, with one late latency violation in seed 4. But it alone ran on a later build, with the link scheduler and without a control, and too late for the other tests. It is the next thing to try.
 - **No return** until the tenure ends is cheapest for the clients that have moved. But new clients and all distant senders go to the scheduled owner, which would forward for the rest of the tenure.
 
 `client_returns_to_the_owner_as_soon_as_its_substitute_releases_the_lease` tests the watch.
