@@ -35,9 +35,9 @@ The link's time counts only the content, so the ratios include all overhead and 
 | Backlog | Time, divided by that of its bytes | The other account's slowest post |
 |---|--:|--:|
 | Parts of files in one direction, 64 kbit/s to 100 Mbit/s | 1.00-1.13 | 0.7 s |
-| Both directions full, 25 pairs of rates | 1.10-1.47 | 1.7 s at 64 kbit/s in both, else 1.5 s |
+| Both directions full, 25 pairs of rates | 1.27 on average and at most 1.72 of one direction's | Under 1.8 s |
 | Reads that are repeated after 1-2 s | 1.14-1.30 | 1.0 s |
-| Writes that are repeated after 1-2 s | 1.20-1.44 | 1.3 s |
+| Writes that are repeated after 1-2 s | 1.10-1.48 | 1.3 s |
 
 On a fast link, no request fails while the terminal, the satellite or both run only every 150 to 700 ms.
 
@@ -47,7 +47,9 @@ On a fast link, no request fails while the terminal, the satellite or both run o
 |---|---|
 | A least window of 6 KiB | At 64 kbit/s in both directions, short posts missed 1.8 s. It is 3 KiB, and one frame of 6 KiB may pass. |
 | Credit carries a clock, and the window grows by the credit's delay in the opposite queue | I expected a full direction to starve the other. Instead, the correction amplified the bunching of credit: posts failed at 1 Mbit/s. |
-| The window grows while the opposite one is small and full | Both directions took up to 1.86 times as long, and posts failed. Without any correction it is 1.47. |
+| The window grows while the opposite one is small and full | Both directions took up to 1.86 times as long, and posts failed. Without any correction, the same runs had 1.47. |
+| Other gains, thresholds of credit and allowances for a packet, in 11 combinations | The mean with both directions full stayed at 1.26 to 1.38, and the worst pair at 1.52 to 1.82. Credit waits behind the opposite direction's frames; pacing would need timers at the satellite. |
+| The size of a part follows the rate at which parts succeed, and 16 are unanswered | With a handoff every 5 s, 100 KB took 96 s at 64 kbit/s, probably as one part of a stale size. Parts now follow the link's window, and four are unanswered. |
 
 ## Costs and limits
 

@@ -11,4 +11,7 @@ Found by model testers of the HTTP API and of the clients.
 The end of the input may be a half-close, which is answered. Only a write tells that from a close, so the terminal then sends the response's constant `HTTP/1.` early, a byte at a time.
 Streaming the file would have done that too, but would turn a later 503 into a truncated 200.
 
+My first version also watched the input while hyper was reading a body, which then arrived a byte at a time: an upload of 1 MiB took 10 s. I found that by comparing with 0.6.0.
+`body_of_a_transfer_is_read_in_large_pieces` covers it.
+
 **Cost.** Each frame of a response updates a shared counter.

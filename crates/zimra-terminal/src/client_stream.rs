@@ -31,7 +31,8 @@ pub(crate) struct StreamState {
     pub(crate) has_output: AtomicBool,
     /// Whether the response is an event stream, which ends when the client's input does.
     pub(crate) is_event_stream: AtomicBool,
-    /// Whether the handler of a request for a file is running.
+    /// Whether the handler of a request for a file is running, and has read its body. Watching the input
+    /// any earlier would pass that body through the buffer of one byte.
     pub(crate) has_running_transfer: AtomicBool,
     pub(crate) request_counts: watch::Sender<RequestCounts>,
     /// Set by a request, until hyper has written all of its response. Other output is hyper's own.

@@ -60,12 +60,13 @@ pub(crate) struct Connections {
     eviction: Notify,
 }
 
-/// Returns a flag that is set once `body` has been read to its end.
-fn track_completion(body: &mut Body) -> Arc<AtomicBool> {
+/// Returns a flag that is set once `body` has been read to its end. It then calls `handle_end`.
+fn track_completion(body: &mut Body, handle_end: impl Fn() + Send + 'static) -> Arc<AtomicBool> {
     let is_complete = Arc::new(AtomicBool::new(false));
     let flag = is_complete.clone();
     let end = stream::poll_fn(move |_| {
         flag.store(true, Ordering::Relaxed);
+        handle_end();
         Poll::Ready(None)
     });
     *body = Body::from_stream(std::mem::take(body).into_data_stream().chain(end));
@@ -165,9 +166,14 @@ impl Connections {
                 request.extensions_mut().insert(state.clone());
             }
             let is_transfer = TRANSFER_PATHS.iter().any(|it| request.uri().path().starts_with(it));
-            state.has_running_transfer.store(is_transfer, Ordering::Relaxed);
             let has_http1_body = request.version() < Version::HTTP_2 && !request.is_end_stream();
-            let is_body_read = has_http1_body.then(|| track_completion(request.body_mut()));
+            state.has_running_transfer.store(is_transfer && !has_http1_body, Ordering::Relaxed);
+            let is_body_read = has_http1_body.then(|| {
+                let state = state.clone();
+                let start_transfer =
+                    move || state.has_running_transfer.store(is_transfer, Ordering::Relaxed);
+                track_completion(request.body_mut(), start_transfer)
+            });
             let (active_request, state) = (ActiveRequest::new(request_counts), state.clone());
             self.router.call(request).map_ok(move |mut response| {
                 let headers = response.headers_mut();
@@ -276,6 +282,12 @@ mod tests {
                 get(async || Body::from_stream(stream::repeat("text").map(io::Result::Ok))),
             )
             .route("/v1/media", get(async || time::sleep(TEST_TIMEOUT).map(|()| "file").await))
+            .route(
+                "/v1/uploads",
+                axum::routing::post(async |body: Body| {
+                    body.into_data_stream().count().await.to_string()
+                }),
+            )
             .route("/large", get(async || vec![b'x'; LARGE_BODY_BYTES]))
     }
 
@@ -522,6 +534,17 @@ mod tests {
         client.shutdown().await.unwrap();
         let response = read_response(&mut client).await;
         assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("file"), "{response}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_of_a_transfer_is_read_in_large_pieces() {
+        let head =
+            b"POST /v1/uploads HTTP/1.1\r\nConnection: close\r\nContent-Length: 200000\r\n\r\n";
+        let (mut client, _) = connect_in_memory(head).await;
+        client.write_all(&vec![b'x'; 200_000]).await.unwrap();
+        let response = read_response(&mut client).await;
+        let piece_count: usize = response.rsplit('\n').next().unwrap().parse().unwrap();
+        assert!(piece_count < 50, "{piece_count} pieces");
     }
 
     #[tokio::test]
