@@ -361,12 +361,13 @@ impl<R: ReplySender> PendingRequest<R> {
         {
             self.attempts[index].state = AttemptState::Sent;
             self.transmission_count += 1;
-            if self.hashes_password {
-                self.next_attempt_at = context.now.monotonic + self.get_hedge_delay(context);
-            }
             self.is_behind_partial_reply = context.pool.has_partial_reply(satellite);
             self.attempts[index].started_at = context.now.monotonic;
             self.trace_attempt(satellite, None);
+            if self.hashes_password {
+                // Each transmission costs a hash, and counts in the limits on sign-ups and guesses.
+                self.attempts.retain(|it| it.state != AttemptState::AwaitingConnection);
+            }
             // A satellite that has just completed a slow handshake is alive.
             self.next_attempt_at =
                 self.next_attempt_at.max(context.now.monotonic + self.get_hedge_delay(context));

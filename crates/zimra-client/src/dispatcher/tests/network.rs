@@ -52,6 +52,8 @@ pub(super) struct MockNetwork {
     /// When the owner releases a watched lease. With `None`, it does not hold the lease.
     pub(super) released_at_ms: Option<u64>,
     pub(super) processing_ms: u64,
+    /// The further time that a handshake takes.
+    pub(super) handshake_delay_ms: u64,
     /// The writes that healthy satellites serve in each 100 ms. They shed the others.
     pub(super) write_capacity: Option<usize>,
     /// The further time that a write takes.
@@ -223,7 +225,7 @@ impl Network for MockNetwork {
         self.connect_times_ms.push(self.now_ms);
         let is_dead = self.get_behaviour(satellite) == Behaviour::Dead;
         let input = if is_dead { Input::Disconnected } else { Input::Connected };
-        self.queue_input(HANDSHAKE_MS, satellite, input);
+        self.queue_input(HANDSHAKE_MS + self.handshake_delay_ms, satellite, input);
     }
 
     fn send_frame(&mut self, satellite: SatelliteId, frame: &ClientFrame) {

@@ -172,3 +172,16 @@ fn first_request_of_a_new_client_passes_a_vacant_plane_in_time() {
         );
     }
 }
+
+#[test]
+fn sign_in_that_waits_for_several_handshakes_is_transmitted_once() {
+    let mut harness = Harness::create(0);
+    (harness.get_network().handshake_delay_ms, harness.get_network().processing_ms) = (900, 1000);
+    let sign_in =
+        AccountRequest::SignIn { handle: "ada".into(), password: Password("a".into()), source: 0 };
+    let mut reply = harness.submit_operation(sign_in.into(), Client::DEFAULT_TIMEOUT);
+    harness.run_for(3000);
+    assert!(reply.try_recv().is_ok_and(|it| it.0.is_ok()));
+    assert!(harness.get_network().connect_times_ms.len() > 1);
+    assert_eq!(harness.get_network().requests.len(), 1);
+}
