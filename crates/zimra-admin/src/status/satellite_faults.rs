@@ -151,12 +151,20 @@ pub(super) fn list_archive_shards(
         .filter(|(_, holders)| !holders.iter().any(|&holder| get_satellite(holder).is_retired));
     let describe_shard = |(archive_shard, holders): (u16, [SatelliteId; 3])| {
         let has_batches = used_shards.contains(&archive_shard);
-        let has_compared = |holder: SatelliteId| {
+        let has_compared_with = |holder: SatelliteId, peer: SatelliteId| {
             let Ok(report) = &reports[&holder] else { return false };
-            // A silent holder counts as no copy itself, and the cell knows who lacks one of its batches.
-            let peers =
-                Vec::from_iter(holders.iter().filter(|it| **it != holder && reports[it].is_ok()));
-            !peers.is_empty() && peers.iter().all(|it| report.compared_archive_peers.contains(it))
+            peer == holder || report.compared_archive_peers.contains(&peer)
+        };
+        // Nobody can compare with a silent holder any more. A peer that has done so, and has lost no
+        // data since, stands in for it.
+        let has_compared = |holder: SatelliteId| {
+            holders.iter().all(|&peer| {
+                let can_stand_in = |&it: &SatelliteId| {
+                    has_compared_with(holder, it) && has_compared_with(it, peer)
+                };
+                has_compared_with(holder, peer)
+                    || reports[&peer].is_err() && holders.iter().any(can_stand_in)
+            })
         };
         // A comparison of stores covers only the batches before it.
         let outdated = used_holders.get(&(archive_shard, holders));

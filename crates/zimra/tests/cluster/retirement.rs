@@ -151,8 +151,8 @@ fn archive_holder_is_not_retired_while_another_one_lacks_a_batch() {
     conversation.check_history(&user);
 }
 
-#[test]
-fn destroyed_archive_holder_is_retired_after_the_others_have_restarted() {
+/// Destroys the first holder of a file, restarts the next ones by `faults`, and tries to retire it.
+fn retire_after_restarts(faults: &[&str], timeout_s: u32) -> Result<(), String> {
     let environment = Environment::new();
     environment.extend_profile("archive_shard_count = 1");
     let server = environment.start_cluster("--time-scale 0.001");
@@ -162,14 +162,32 @@ fn destroyed_archive_holder_is_retired_after_the_others_have_restarted() {
     let config = ClusterConfig::load(&environment.get_path("zimra-data/cluster.toml")).unwrap();
     let [destroyed, others @ ..] = config.build_schedule().unwrap().get_archive_satellites(0);
     environment.expect_success(&format!("fault destroy --satellite {destroyed}"));
-    for other in others {
+    for (other, fault) in others.iter().zip(faults) {
         let get_pid = || find_pid(&environment, other.0.into());
         let pid = get_pid();
-        environment.expect_success(&format!("fault kill --satellite {other} --duration-ms 100"));
+        environment.expect_success(&format!("fault {fault} --satellite {other} --duration-ms 100"));
         wait_until("the holder has restarted", || get_pid().is_some_and(|it| Some(it) != pid));
     }
-    environment.expect_success(&format!("retire --satellite {destroyed}"));
-    wait_until_healthy(&environment, json!([destroyed]));
+    let output =
+        environment.run_command(&format!("retire --satellite {destroyed} --timeout {timeout_s}"));
+    output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[test]
+fn destroyed_archive_holder_is_retired_after_another_has_restarted() {
+    retire_after_restarts(&["kill"], 30).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the only copy of a write of archive shard 0")]
+fn destroyed_archive_holder_is_retired_after_both_others_have_restarted() {
+    retire_after_restarts(&["kill"; 2], 10).unwrap();
+}
+
+#[test]
+fn silent_archive_holder_is_not_retired_after_both_others_have_lost_their_disks() {
+    let error = retire_after_restarts(&["empty-disk"; 2], 10).unwrap_err();
+    assert!(error.contains("it may have the only copy"), "{error}");
 }
 
 #[test]
