@@ -38,5 +38,5 @@ Cheap work bypasses the windows, which keeps sends and feed loads as they were. 
 
 - Event streams are bounded by their number and batches, but not charged.
 - An eviction of shown counts visits all of a cell's entries in one command, once for each eighth of them.
-- A flood of cheap requests shares its cell's queue in the core's admission with that cell's other accounts.
+- In the core's admission, only the fills of a direct client have a separate flow. Feed loads, lists, writes and forwarded requests share their cell's.
 - A request that waits here is not marked as shed when it is refused, so clients do not slow their other accounts for it.

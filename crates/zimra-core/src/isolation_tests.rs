@@ -17,7 +17,7 @@ use zimra_protocol::{
 };
 use zimra_service::MemoryStore;
 
-use crate::rpc::wire::{Attempts, Caller, PeerMessage, Route, Target};
+use crate::rpc::wire::{Attempts, Caller, HolderCall, PeerMessage, Route, Target};
 use crate::{ConnectionId, CoreConfig, Input, Job, NodeCore, Outputs, SharedState, Slowdown};
 
 const ID_KEY: [u8; 16] = [0; 16];
@@ -29,6 +29,8 @@ const READ: PostRequest = PostRequest::GetPost { post_id: PostId([0; 16]) };
 #[derive(Default)]
 struct RecordedOutputs {
     targets: Vec<Target>,
+    /// Those of the forwarded requests.
+    tokens: Vec<Token>,
     errors: Vec<ErrorCode>,
     pong_count: usize,
     /// The tasks after which the turn must yield, if it is bounded.
@@ -39,8 +41,11 @@ impl Outputs for RecordedOutputs {
     fn send_to_peer(&mut self, _: WorkerAddress, _: Priority, frame: Bytes) {
         let mut remainder = &frame[..];
         while let Ok(message) = codec::decode_next(&mut remainder) {
-            if let PeerMessage::HolderCall(_, route, _) = message {
+            if let PeerMessage::HolderCall(_, route, body) = message {
                 self.targets.push(route.target);
+                if let Ok(HolderCall::Client { request, .. }) = codec::decode(body) {
+                    self.tokens.extend(request.token);
+                }
             }
         }
     }
@@ -145,6 +150,14 @@ fn turn_yields_within_a_backlog_and_the_next_handles_its_input_first() {
         assert!(sent_count == 200 || harness.core.poll_timeout() == Some(harness.now.monotonic));
         assert!(harness.core.list_metrics().contains(&("overload_refusals_total", 0)));
     }
+}
+
+#[test]
+fn read_passes_the_queued_reads_of_another_account_in_its_cell() {
+    let build_request = create_requests(Location::LAGOS.to_cell(), READ);
+    let outputs = Harness::new().send_requests(|id| build_request(id / 1000), 1000 + 1, 3);
+    assert!(outputs.tokens.len() < 200, "{} reads have started", outputs.tokens.len());
+    assert!(outputs.tokens.contains(&build_request(1).token.unwrap()), "the other account waits");
 }
 
 #[test]

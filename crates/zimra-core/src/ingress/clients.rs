@@ -22,6 +22,7 @@ use zimra_social::PREFETCH_BATCH_LENGTH;
 
 use crate::groups::Groups;
 use crate::ingress::admission::{BURST_DURATION, MAX_STANDING_DELAY, Ticket};
+use crate::ingress::frequent_readers::FrequentReaders;
 use crate::ingress::scheduler::{ClientRequest, Scheduler, Waiter};
 use crate::ingress::unconfirmed_reads::UnconfirmedReads;
 use crate::io::{ConnectionId, Outputs};
@@ -62,13 +63,22 @@ pub(crate) struct Clients {
     unconfirmed_reads: UnconfirmedReads<(ClientRequest, Permit)>,
     /// Those that have been confirmed, until a turn has time to answer them.
     confirmed_reads: VecDeque<(ClientRequest, Permit)>,
+    frequent_readers: FrequentReaders,
 }
 
 impl Clients {
     pub(crate) fn new(context: RequestContext, leases: Rc<Leases>) -> Self {
         let (connections, admitted, unconfirmed_reads, confirmed_reads) = Default::default();
-        let context = context.into();
-        Self { context, leases, connections, admitted, unconfirmed_reads, confirmed_reads }
+        let (context, frequent_readers) = (context.into(), FrequentReaders::default());
+        Self {
+            context,
+            leases,
+            connections,
+            admitted,
+            unconfirmed_reads,
+            confirmed_reads,
+            frequent_readers,
+        }
     }
 
     pub(crate) fn open_connection(
@@ -259,21 +269,22 @@ impl Clients {
     fn admit_request(&mut self, ticket: Ticket, request: ClientRequest) {
         let context = &self.context;
         context.worker.counters.client_requests.increment();
-        context.worker.request_counters.count_request(|| {
-            Some(
-                context
-                    .service
-                    .get_cipher()
-                    .decrypt_session(request.request.token?.session_id)?
-                    .account,
-            )
-        });
+        let token = request.request.token;
+        let find_account =
+            || Some(context.service.get_cipher().decrypt_session(token?.session_id)?.account);
+        context.worker.request_counters.count_request(find_account);
         let mut admission = context.scheduler.admission.borrow_mut();
         if let Some(permit) = admission.try_start(ticket) {
             return self.admitted.push_back((request, permit));
         }
-        let flow =
-            context.find_cell(&request.request).map_or(request.terminal, |cell| cell.0.into());
+        let flow = match (ticket.class == WorkClass::Fill).then(find_account).flatten() {
+            Some(account) => {
+                self.frequent_readers.select_flow(context.worker.get_time().monotonic, account)
+            }
+            None => {
+                context.find_cell(&request.request).map_or(request.terminal, |cell| cell.0.into())
+            }
+        };
         if let Err(Waiter::Request(request)) =
             admission.enqueue(ticket, flow, Waiter::Request(request))
         {

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod clients;
+mod frequent_readers;
 pub(crate) mod request_counts;
 pub(crate) mod scheduler;
 pub(crate) mod slowdown;
