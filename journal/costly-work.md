@@ -34,6 +34,16 @@ Cheap work bypasses the windows, which keeps sends and feed loads as they were. 
 | Followers | A cell's accounts | Charged in each follower cell |
 | Sign-up, sign-in and other uses of a password | Nothing | Their own class and threads |
 
+## Results
+
+The testers' scripts, one run each, with a debug build on 8 cores at a load average of 40 to 55. The latencies say little there.
+
+| Script | The unrelated account |
+|---|---|
+| limit-5 | 151 of 151 sends; the median was 122 ms, and 21 ms without the lists. 10% of the lists got 429. |
+| feed-2 | 44 of 44 feed loads |
+| limit-1, 4 and 11, chat-1 and 7 | Still pass |
+
 ## Not covered
 
 - Event streams are bounded by their number and batches, but not charged.

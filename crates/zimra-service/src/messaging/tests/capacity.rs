@@ -119,23 +119,18 @@ fn only_open_streams_of_other_satellites_count_toward_the_limit() {
     let cluster = create_cluster();
     let user = TestUser::sign_up(&cluster, "amara", LAGOS);
     let subscribe = |_| user.subscribe_at(cluster.get_access_service(), None);
-    let mut streams = Vec::from_iter((0..MAX_EVENT_STREAMS).map(subscribe));
-    assert!(streams.iter_mut().all(|stream| stream.take_error().is_none()));
+    let remote_streams = Vec::from_iter((0..200).map(subscribe));
+    let _local_streams = Vec::from_iter((1..MAX_EVENT_STREAMS).map(|_| user.resume_stream(None)));
     let open_stream = || {
         let mut stream = user.subscribe(None);
         cluster.advance_time(DELIVERY_TIME);
         stream.take_error()
     };
-    // The last polls of these streams outlast their move.
-    let moved = Vec::from_iter((0..10).map(|_| {
-        streams.pop();
-        user.resume_stream(None)
-    }));
-    streams.pop();
-    assert_eq!(open_stream(), None);
-    streams.extend(moved);
-    streams.extend((0..200).map(|_| user.resume_stream(None)));
     assert_eq!(open_stream(), Some(ErrorCode::RateLimited));
+    cluster.advance_time(DELIVERY_TIME / 2);
+    // The last polls of these streams outlast them.
+    drop(remote_streams);
+    assert_eq!(open_stream(), None);
 }
 
 #[test]
