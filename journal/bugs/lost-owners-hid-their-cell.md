@@ -14,7 +14,7 @@ A distant satellite's first request, or a new client's, took over 3 s or got a r
 | New cells | Only reported voters replaced the guesses, and a new cell has none. | The first satellites that accept replicas do. |
 | A new client | Its three alternatives could all be in the owner's plane, and a sign-in waited 3 s for each connection. | The planes take turns, and an attempt without a connection is hedged like any other. |
 
-**Cost.** A caller that has heard from neither of a failed cell's first two owners sends three queries. A round omits the satellites that another cell's search has just found silent, and ends at the sixth that accepts replicas.
+**Cost.** A caller that has heard from neither of a failed cell's first two owners sends three queries. From a round trip of 308 ms, a first call to silent voters sends two at once: without that, the farthest sign-in of the tests missed its 1.7 s. A round omits the satellites that another cell's search has just found silent, and ends at the sixth that accepts replicas.
 
 **Limit.** A first write has time for two rounds, which reach 80 slots. Beyond that it gets a retry signal while the search continues, but no satellite is then in view of the cell's own users.
 

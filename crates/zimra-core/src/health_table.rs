@@ -92,6 +92,18 @@ impl HealthTable {
         if has_timed_out { Some(Availability::Failed) } else { query.availability }
     }
 
+    /// Returns whether `satellite` has left a recent query unanswered for `duration`, or beyond its timeout.
+    pub(crate) fn is_query_overdue(
+        &self,
+        now: MonotonicTime,
+        satellite: SatelliteId,
+        duration: Duration,
+    ) -> bool {
+        self.find_query(now, satellite).is_some_and(|query| {
+            query.expires_at.is_some_and(|time| time.min(query.sent_at + duration) <= now)
+        })
+    }
+
     pub(crate) fn is_query_due(&self, now: MonotonicTime, satellite: SatelliteId) -> bool {
         self.find_query(now, satellite).is_none_or(|query| query.sent_at + QUERY_INTERVAL <= now)
     }

@@ -538,6 +538,9 @@ impl<T> Calls<T> {
             self.send_attempt(context, id, call, target, holder);
             if reported.is_none() {
                 self.search_for_voters(context, call, target);
+                if call.attempt_count == 1 {
+                    self.query_far_voters(context, target, holder.satellite);
+                }
             }
         } else {
             call.failure_count += 1;

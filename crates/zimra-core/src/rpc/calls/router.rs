@@ -241,6 +241,18 @@ impl Router {
         }
     }
 
+    /// Returns the expected voters of `target` if all are silent, and no holder has answered in this tenure.
+    pub(super) fn list_silent_voters(
+        &self,
+        now: MonotonicTime,
+        target: Target,
+    ) -> SmallVec<[SatelliteId; VOTER_COUNT]> {
+        let entry = self.entries.get(&target).filter(|entry| entry.last_holder.is_none());
+        let voters = entry.into_iter().flat_map(|entry| entry.candidates.iter().take(VOTER_COUNT));
+        let are_silent = voters.clone().all(|it| self.peers.is_silent(now, *it, SILENCE_DURATION));
+        voters.copied().filter(|_| are_silent).collect()
+    }
+
     fn has_responsive_holder(&self, now: MonotonicTime, entry: &Entry) -> bool {
         entry.last_holder.is_some_and(|holder| self.peers.is_responsive(now, holder.satellite))
     }

@@ -29,6 +29,8 @@ use crate::rpc::wire::{PeerMessage, Target};
 
 /// The least time between two rounds of queries. It exceeds the longest round trip.
 const ROUND_INTERVAL: Duration = ATTEMPT_MARGIN.saturating_mul(2);
+/// From this round trip, a call has no time for a round of only the voters after its first timeout.
+const FAR_ROUND_TRIP: Duration = ROUND_INTERVAL.checked_div(10).unwrap().saturating_mul(7);
 /// The length of each window after the first. The second then reaches across a vacant plane.
 const FAR_WINDOW_LENGTH: usize = 4 * NEAR_CANDIDATE_COUNT;
 /// A holder has tried all owners ahead of it within this many tenures.
@@ -85,14 +87,11 @@ impl Search {
         let previous_start = self.started_at.replace(now.monotonic);
         let reporting_voters = std::mem::take(&mut self.reporting_voters);
         self.newest_voters = None;
+        let is_overdue = |it: &SatelliteId| peers.is_query_overdue(now.monotonic, *it, interval);
         let is_likely_voter = |satellite: &&SatelliteId| match previous_start {
             Some(_) => reporting_voters.contains(satellite),
             None if work_share < 1.0 => true,
-            None => {
-                peers.is_responsive(now.monotonic, **satellite)
-                    && peers.get_availability(now.monotonic, **satellite)
-                        != Some(Availability::Failed)
-            }
+            None => peers.is_responsive(now.monotonic, **satellite) && !is_overdue(satellite),
         };
         if 2 * voters.iter().filter(is_likely_voter).count() > voters.len() {
             (self.window_index, self.window) = Default::default();
@@ -108,9 +107,7 @@ impl Search {
         // Three lost owners in a row are likely part of a longer run, and a request has no time for another round.
         let is_vacant = matches!(target, Target::Cell(_))
             && work_share >= 1.0
-            && previous_start.is_some_and(|time| {
-                voters.iter().all(|it| peers.is_silent(now.monotonic, *it, now.monotonic - time))
-            });
+            && voters.iter().all(|it| is_overdue(it) || !peers.is_responsive(now.monotonic, *it));
         let first_index = usize::from(is_vacant).min(windows.len() - 1);
         let index = self.window_index.zip(previous_start).map_or(first_index, |(index, time)| {
             // Retirements shorten the list.
@@ -202,6 +199,24 @@ impl<T> Calls<T> {
         }
         self.send_round(context, Target::Cell(cell), 0);
         false
+    }
+
+    /// Asks the other voters of a very distant cell whether they run, together with the first attempt to its
+    /// silent `owner`. A search can then skip that round.
+    pub(super) fn query_far_voters(
+        &mut self,
+        context: &impl Context,
+        target: Target,
+        owner: SatelliteId,
+    ) {
+        if matches!(target, Target::Cell(_))
+            && self.estimate_round_trip(owner) >= FAR_ROUND_TRIP
+            && self.budget.work_share >= 1.0
+        {
+            let mut voters = self.router.list_silent_voters(context.get_time().monotonic, target);
+            voters.retain(|voter| *voter != owner);
+            self.query_availability(context, target, voters.into_iter());
+        }
     }
 
     pub(super) fn run_search(&mut self, context: &impl Context, target: Target) {
