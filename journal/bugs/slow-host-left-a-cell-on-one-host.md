@@ -24,5 +24,7 @@ A throttled host looks like the slow one to the planner, which probably explains
 **Cost.** Beside a drained or lost host, writes are as slow as the second host, and wait while its disk hangs. After the loss of all hosts but one, they resume after 10 s instead of about 2 s, unless the others are retired or the cell is recovered.
 A link that delivers no frame for 10 s counts as cut.
 
+**Open.** A model tester of this fix lost no write, but 6 of 1,360 receipts named one host, each at a change of voters. By reading, `stored_on` is that of the newest committed entry, which need not be a command. No fix was tried.
+
 **Tests.** `shared_hosts` in `zimra-replication` and `zimra-sim`, and `last_holder_on_a_second_host_stays_until_that_host_is_silent`.
 They replace `expired_proposal_holds_back_no_commit_without_a_second_host`, which asserted the third violation.
