@@ -39,6 +39,16 @@ class Log:
         index = bisect.bisect_left(visible, sequence)
         return index < len(visible) and visible[index] == sequence
 
+    def may_show_annotation(self, user, sequence):
+        """Returns whether `sequence` is an annotation from an absence of `user`, and not known to be of an unreadable message."""
+        record, visible = self.records.get(sequence, {}), self.visible[user]
+        return (
+            record.get("kind") in ANNOTATIONS
+            and bool(visible)
+            and visible[0] < sequence < visible[-1]
+            and (record.get("target_sequence") is None or self.can_read(user, record["target_sequence"]))
+        )
+
 
 class ConversationChecker:
     def __init__(self, history):
@@ -1151,7 +1161,8 @@ class ConversationChecker:
                     deletions[conversation, body["deleted_sequence"]] += 1
                     self.expect_true(deletions[conversation, body["deleted_sequence"]] == 1, "CV14 CV18: deletion_is_reported_once", event)
                     self.expect_true(
-                        self.logs[conversation].can_read(user, body["deleted_sequence"]),
+                        self.logs[conversation].can_read(user, body["deleted_sequence"])
+                        or self.logs[conversation].may_show_annotation(user, body["deleted_sequence"]),
                         "CV7 CV18: deletion_is_of_a_readable_record",
                         event,
                     )

@@ -53,6 +53,7 @@ fn estimate_messaging(state: &CellState, command: &messaging::Command) -> Durati
             .map_or(0, |group| conversations.count_members(group, Some(state.cell))),
         Messaging::AppendAnnotation(it) => find_group(&it.append).map_or(0, count_participants),
         Messaging::EraseMessage(it) => count_participants(it.conversation),
+        Messaging::EraseAnnotation(it) => count_participants(it.erase.conversation),
         Messaging::EraseWithEdits(it) => {
             count_participants(it.erase.conversation) * (1 + it.edits.sequences.len() as u32)
         }

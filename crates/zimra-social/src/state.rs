@@ -201,6 +201,7 @@ checkpoint_fields!(CellState {
     shown_counts.lower_bounds,
     earlier_recovery_count,
     plain_cursor_generation,
+    messaging.erased_targets,
 });
 
 impl CellState {

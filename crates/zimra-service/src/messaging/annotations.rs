@@ -10,9 +10,10 @@ use zimra_protocol::limits::EMOJI_BYTES;
 use zimra_protocol::{CellId, ConversationId, ConversationKey, Error, ErrorCode};
 use zimra_social::Rules;
 use zimra_social::messaging::{
-    AppendAnnotation, Content, EraseMessage, EraseWithEdits, FoundEdits, RecordFilter,
-    RefuseMessage, decode_annotation, decode_content, encode_content, find_last_edit_sequence,
-    get_reach, is_edit_of, is_live_message, is_outdated_error, list_unchecked_recipients,
+    AppendAnnotation, Content, EraseAnnotation, EraseMessage, EraseWithEdits, FoundEdits,
+    RecordFilter, RefuseMessage, decode_annotation, decode_content, encode_content,
+    find_last_edit_sequence, get_reach, is_edit_of, is_live_message, is_outdated_error,
+    list_unchecked_recipients,
 };
 use zimra_social::streams::{Record, RecordId};
 
@@ -231,4 +232,15 @@ pub(super) async fn repeat_while_outdated<T>(
             result => return result,
         }
     }
+}
+
+/// Returns the command for the erasure of an annotation, which has a `target_sequence`, if its cell has one.
+pub(super) fn build_annotation_erasure(
+    service: &Service,
+    erase: &EraseMessage,
+    target_sequence: Option<u64>,
+) -> Option<EraseAnnotation> {
+    let command = EraseAnnotation { erase: erase.clone(), target_sequence: target_sequence? };
+    let cell = erase.conversation.get_home_cell();
+    service.has_rules(cell, zimra_social::Rules::V0_7).then_some(command)
 }

@@ -17,6 +17,8 @@ use crate::Service;
 /// One record to erase.
 pub(super) struct Erasure {
     pub(super) sequence: u64,
+    /// The message of an edit or reaction.
+    pub(super) target_sequence: Option<u64>,
     /// The newest record of the page that is live until this one is erased.
     pub(super) newest_sequence: u64,
 }
@@ -52,8 +54,12 @@ pub(super) async fn list_erasures(
         versions.entry(get_subject(record)).or_default().insert(record.0);
     }
     let erasures = page.iter().rev().flat_map(|record| {
-        let sequences = versions.remove(&get_subject(record)).into_iter().flatten();
-        sequences.map(|sequence| Erasure { sequence, newest_sequence: record.0 })
+        let subject @ (message, _) = get_subject(record);
+        versions.remove(&subject).into_iter().flatten().map(move |sequence| Erasure {
+            sequence,
+            target_sequence: (message != sequence).then_some(message),
+            newest_sequence: record.0,
+        })
     });
     Ok(erasures.collect())
 }

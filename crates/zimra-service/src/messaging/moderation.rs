@@ -5,7 +5,7 @@ use zimra_protocol::api::{Message, MessageRange, Response};
 use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode};
 use zimra_social::messaging::{EraseMessage, EraseWithEdits, decode_content, is_erasable};
 
-use super::annotations::{read_message, repeat_while_outdated};
+use super::annotations::{build_annotation_erasure, read_message, repeat_while_outdated};
 use super::message_parts::list_attachments;
 use super::{Membership, conversations, messages};
 use crate::Service;
@@ -33,11 +33,14 @@ pub(crate) async fn take_down_message(
             return Err(create_field_error("sequence", "a change to a group cannot be deleted"));
         }
         admit_deletion(service, conversation, sequence)?;
-        let attachments = list_attachments(decode_content(&record)?.1);
+        let (content, parts) = decode_content(&record)?;
+        let attachments = list_attachments(parts);
         let erase = EraseMessage { conversation, sequence, now: service.host.get_time().wall };
-        let (cell, command) = (conversation.get_home_cell(), EraseWithEdits { erase, edits });
+        let command = build_annotation_erasure(service, &erase, content.get_target())
+            .map_or_else(|| EraseWithEdits { erase, edits }.into(), Into::into);
+        let cell = conversation.get_home_cell();
         let propose = async |command| service.propose_with_query(cell, None, command).await;
-        deletion.commit_deletion(command.into(), (&attachments, None), propose).await
+        deletion.commit_deletion(command, (&attachments, None), propose).await
     })
     .await
 }

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{Either, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zimra_protocol::api::MessageRange;
@@ -21,6 +21,7 @@ use zimra_social::messaging::{
 };
 use zimra_social::publishing::CloseDirect;
 
+use super::annotations::build_annotation_erasure;
 use super::erasure_order::{Erasure, list_erasures};
 use crate::Service;
 use crate::accounts::{IsDeleted, check_erasure_backlog};
@@ -87,8 +88,12 @@ pub(super) async fn erase_page(service: &Service, call: &EraseSender) -> Result<
         }
         end = end + UPDATE_INTERVAL * call_count * (step.len() * inbox_count) as u32;
         let now = service.host.get_time().wall;
-        erasures.extend(step.iter().map(|&Erasure { sequence, .. }| {
-            service.propose_command(cell, EraseMessage { conversation, sequence, now })
+        erasures.extend(step.iter().map(|&Erasure { sequence, target_sequence, .. }| {
+            let erase = EraseMessage { conversation, sequence, now };
+            match build_annotation_erasure(service, &erase, target_sequence) {
+                Some(command) => Either::Left(service.propose_command(cell, command)),
+                None => Either::Right(service.propose_command(cell, erase)),
+            }
         }));
     }
     try_join_all(erasures).await?;

@@ -13,7 +13,7 @@ use zimra_protocol::{AccountKey, ConversationKey, Error, ErrorCode, Timestamp};
 
 use super::commands::{EraseMessage, RequireMessage};
 use super::content::{Content, decode_annotation, is_live_message};
-use super::deletions::{erase_record, require_message};
+use super::deletions::{EraseAnnotation, erase_annotation, erase_record, require_message};
 use super::delivery::{Topic, deliver_topic};
 use super::previews::Preview;
 use super::sends::check_append;
@@ -209,8 +209,10 @@ pub(super) fn erase_with_edits(
     effects: &mut Effects,
 ) -> Result<(), Error> {
     let edits = list_edits(state, erase.conversation, erase.sequence, &edits)?;
-    for sequence in [erase.sequence].into_iter().chain(edits) {
-        erase_record(state, &EraseMessage { sequence, ..erase }, effects);
+    erase_record(state, &erase, effects);
+    for sequence in edits {
+        let (erase, target_sequence) = (EraseMessage { sequence, ..erase }, erase.sequence);
+        erase_annotation(state, EraseAnnotation { erase, target_sequence }, effects);
     }
     Ok(())
 }

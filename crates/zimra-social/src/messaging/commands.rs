@@ -8,9 +8,10 @@ use zimra_protocol::{AccountKey, ConversationKey, Timestamp};
 
 use super::{
     AppendAnnotation, CheckRows, ConfirmAdditions, ConfirmMember, CreateUnconfirmedGroup,
-    EraseWithEdits, ExcludeBySender, ExcludeWithheld, IntentId, LatePreview, LogRequestEvents,
-    MergeOwnMessages, NamesUpdate, Preview, RefuseConversation, RequireAdmin, SendIntent,
-    SetContactPolicy, SetPositions, SetReadSharing, StreamPass, StreamPassV1, UpdateRow, View,
+    EraseAnnotation, EraseWithEdits, ExcludeBySender, ExcludeWithheld, IntentId, LatePreview,
+    LogRequestEvents, MergeOwnMessages, NamesUpdate, Preview, RefuseConversation, RequireAdmin,
+    SendIntent, SetContactPolicy, SetPositions, SetReadSharing, StreamPass, StreamPassV1,
+    UpdateRow, View,
 };
 use crate::accounts::WriteFingerprint;
 use crate::define_requests;
@@ -317,5 +318,6 @@ define_requests! {
         CheckRows -> (),
         LogRequestEvents -> (),
         ExcludeBySender -> (),
+        EraseAnnotation -> (),
     }
 }

@@ -1,5 +1,5 @@
 //! Deletions of messages, each of which is one event for every account that could read the message,
-//! or that may be shown the edit or reaction.
+//! or that was shown the edit or reaction.
 //!
 //! A member's cell recognizes a repeated notice by its [number](super::applied_numbers).
 
@@ -8,8 +8,8 @@ use zimra_protocol::{CellId, ConversationKey, Error, ErrorCode};
 
 use super::commands::{EraseMessage, RequireMessage};
 use super::delivery::{Notice, Topic, apply_notice, deliver_topic};
+use super::get_view;
 use super::view::{Span, list_absences};
-use super::{get_reach, get_view};
 use crate::outbox::{self, DeliveryClass};
 use crate::{CellState, Effects, Rules};
 
@@ -78,21 +78,46 @@ pub fn require_message(state: &CellState, command: &RequireMessage) -> Result<()
     Err(Error::new(ErrorCode::NotFound, "the message does not exist"))
 }
 
-/// Returns whether the erased record `sequence` may be an annotation from an absence between `spans`,
-/// which pages [show](super::View::add_absences). A cell does not know the kind of an archived record.
-pub(super) fn may_be_shown_from_absence(
+/// Replaces an edit or reaction with a tombstone, from [`Rules::V0_7`] on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EraseAnnotation {
+    /// The annotation.
+    pub erase: EraseMessage,
+    /// Its message, which the cell cannot read from an archived record or a tombstone.
+    pub target_sequence: u64,
+}
+
+/// Returns whether pages [show](super::View::add_absences) the annotation `sequence` of the message `target`
+/// from an absence between `spans`.
+fn is_shown_from_absence(spans: &[Span], sequence: u64, target: u64) -> bool {
+    list_absences(spans, sequence..u64::MAX).any(|it| it.contains(&sequence))
+        && spans.iter().any(|span| span.contains_record(target))
+}
+
+/// Returns whether the erased record `key` was an annotation that was shown from an absence between `spans`.
+pub(super) fn was_shown_from_absence(
     state: &CellState,
-    (conversation, sequence): (ConversationKey, u64),
+    key: (ConversationKey, u64),
     spans: &[Span],
 ) -> bool {
-    let absence = list_absences(spans, sequence..u64::MAX).find(|it| it.contains(&sequence));
-    absence.is_some_and(|absence| {
-        let stream = conversation.into();
-        state.clock.get_rules() >= Rules::V0_7
-            && state.streams.gaps.count_records(stream, absence.start - 1, sequence)
-                <= get_reach(state, conversation).annotation_distance
-            && state.streams.get_tail_record(stream, sequence).is_none_or(|it| it.is_auxiliary())
-    })
+    spans.len() > 1
+        && (state.messaging.erased_targets.get(&key))
+            .is_some_and(|&target| is_shown_from_absence(spans, key.1, target))
+}
+
+pub(super) fn erase_annotation(
+    state: &mut CellState,
+    EraseAnnotation { erase, target_sequence }: EraseAnnotation,
+    effects: &mut Effects,
+) {
+    let EraseMessage { conversation, sequence, .. } = erase;
+    if state.clock.get_rules() >= Rules::V0_7
+        && (state.messaging.conversations.list_participants(conversation, None))
+            .any(|(_, spans)| is_shown_from_absence(spans, sequence, target_sequence))
+    {
+        state.messaging.erased_targets.insert((conversation, sequence), target_sequence);
+    }
+    erase_record(state, &erase, effects);
 }
 
 pub(super) fn erase_record(state: &mut CellState, command: &EraseMessage, effects: &mut Effects) {

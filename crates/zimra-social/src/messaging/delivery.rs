@@ -11,7 +11,7 @@ use super::Messaging;
 use super::commands::MergeView;
 use super::content::is_live_message;
 use super::conversations::Conversations;
-use super::deletions::{Deletion, DeletionId, DeletionNoticeV2, may_be_shown_from_absence};
+use super::deletions::{Deletion, DeletionId, DeletionNoticeV2, was_shown_from_absence};
 use super::inbox::{Inboxes, Update};
 use super::own_messages::merge_own_messages;
 use super::peer_names::handle_row_changes;
@@ -136,7 +136,7 @@ impl Topic {
                 .filter(|(_, spans)| {
                     spans.iter().any(|span| span.contains_record(sequence))
                         || self.is_deletion()
-                            && may_be_shown_from_absence(state, (conversation, sequence), spans)
+                            && was_shown_from_absence(state, (conversation, sequence), spans)
                 })
                 .for_each(visit),
             Self::Names(..)

@@ -79,7 +79,7 @@ pub use content::{
 };
 pub use conversations::Conversations;
 pub(crate) use deletions::apply_deletion_v2;
-pub use deletions::{DeletionId, DeletionNoticeV2, require_message};
+pub use deletions::{DeletionId, DeletionNoticeV2, EraseAnnotation, require_message};
 pub use delivery::{ConversationNotice, Notice, OvertakingNotice, Topic, build_notices};
 pub(crate) use delivery::{
     apply_conversation_notice, apply_notice, apply_overtaking, prefetch_notices,
@@ -182,6 +182,8 @@ pub struct Messaging {
     pub(crate) lost_conversations: Table<u32, Vec<ConversationKey>>,
     /// It has no entry for a conversation without edits and reactions.
     pub(crate) annotation_reaches: Table<streams::StreamId, Reach>,
+    /// The message of each erased annotation that a member was shown from its absence.
+    pub(crate) erased_targets: Table<(ConversationKey, u64), u64>,
     /// Which rows are hidden or muted, and who may start a conversation.
     pub row_settings: RowSettings,
     pub(crate) adders: adders::Adders,
@@ -395,6 +397,10 @@ pub(crate) fn apply_command(
         }
         Command::AppendAnnotation(command) => {
             annotations::append_annotation(state, command, effects).map(Outcome::AppendAnnotation)
+        }
+        Command::EraseAnnotation(command) => {
+            deletions::erase_annotation(state, command, effects);
+            Ok(Outcome::EraseAnnotation(()))
         }
         Command::EraseWithEdits(command) => {
             annotations::erase_with_edits(state, command, effects).map(Outcome::EraseWithEdits)

@@ -109,8 +109,8 @@ fn member_that_is_added_again_sees_the_annotations_from_its_absence() {
 
 #[test]
 fn erasure_of_an_annotation_from_an_absence_is_an_event() {
-    for home in [LAGOS, LIMA] {
-        let cluster = create_cluster();
+    for (home, delay_s) in [(LAGOS, 1), (LIMA, 1), (LAGOS, 60), (LIMA, 60)] {
+        let cluster = super::annotations::create_archiving_cluster();
         let (admin, reactor, id) = create_far_group(&cluster);
         let [reader, former] = ["reader", "former"].map(|it| TestUser::sign_up(&cluster, it, home));
         [reader, former].into_iter().for_each(|it| set_membership(admin, id, it, true));
@@ -119,9 +119,11 @@ fn erasure_of_an_annotation_from_an_absence_is_an_event() {
         let sequence = admin.send_text(id, "unreadable").unwrap().sequence;
         admin.execute(build_edit(id, target, "new")).unwrap();
         reactor.execute(build_reaction(id, target, "👍")).unwrap();
+        reactor.execute(build_reaction(id, sequence, "👎")).unwrap();
+        admin.execute(build_edit(id, sequence, "still unreadable")).unwrap();
         set_membership(admin, id, reader, true);
         assert_eq!(describe_record(reader, id, target), "new👍");
-        cluster.advance_time(DELIVERY_TIME);
+        cluster.advance_time(Duration::from_secs(delay_s));
 
         let streams = [reader, former].map(|it| it.subscribe(None));
         admin
