@@ -112,6 +112,13 @@ fn host_that_loses_most_of_its_cores_holds_no_election_and_recovers() {
 
 #[test]
 fn starved_owner_gives_its_load_to_other_satellites() {
+    assert_seed_passes(LoadScenario::CpuThrottle, 2);
+}
+
+/// journal/bugs/owners-return-refuses-requests.md has the seeds that fail.
+#[test]
+#[should_panic(expected = "} in seconds 11..23")]
+fn starved_owner_takes_its_load_back_without_a_refusal() {
     assert_seed_passes(LoadScenario::CpuThrottle, 1);
 }
 

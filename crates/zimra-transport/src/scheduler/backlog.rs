@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use zimra_protocol::api::{FileBytes, Flow, FragmentPosition, FrameId, LinkFrame, TrafficClass};
 use zimra_protocol::{FairQueue, MonotonicTime};
 
-use super::MAX_RETAINED_BYTES;
+use super::{MAX_RETAINED_BYTES, ScheduledFrame};
 
 /// The largest frame of each lane of a class but the last.
 const LANE_LIMITS_BYTES: [usize; 3] = [320, 2560, 20 * 1024];
@@ -157,13 +157,20 @@ impl Backlog {
     }
 
     /// Returns the next fragment, of up to `max_bytes`.
-    pub(super) fn pop_fragment(
+    pub(super) fn pop_fragment<S: ScheduledFrame>(
         &mut self,
         max_bytes: usize,
         now: MonotonicTime,
     ) -> Option<LinkFrame> {
         let (index, key) = self.select_transfer()?;
         let transfer = self.transfers.get_mut(&key).expect("the selected transfer exists");
+        if !transfer.has_started
+            && transfer.id.get_class() == TrafficClass::Write
+            && let Some(content) = S::add_wait(&transfer.content, now - transfer.queued_at)
+        {
+            self.queued_bytes = self.queued_bytes - transfer.content.len() + content.len();
+            transfer.content = content;
+        }
         let (id, offset, unsent_bytes) =
             (transfer.id, transfer.offset, transfer.count_unsent_bytes());
         let bytes = transfer.content.slice(offset..transfer.content.len().min(offset + max_bytes));

@@ -17,11 +17,12 @@ mod tests;
 use std::marker::PhantomData;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zimra_protocol::MonotonicTime;
 use zimra_protocol::api::{ClientFrame, FrameId, LinkFrame, ServerFrame, TrafficClass};
 use zimra_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
+use zimra_protocol::{MonotonicTime, codec};
 
 pub use self::rate::RateEstimator;
 use self::receiver::Receiver;
@@ -61,6 +62,10 @@ pub trait ScheduledFrame: Serialize + DeserializeOwned + From<LinkFrame> {
     fn get_closed_stream(&self) -> Option<FrameId>;
     /// Returns the content of a frame of the scheduler itself.
     fn get_link_frame(&self) -> Option<&LinkFrame>;
+    /// Returns the encoded frame `content` after a `wait` for the link, if that changes it.
+    fn add_wait(_content: &[u8], _wait: Duration) -> Option<Bytes> {
+        None
+    }
 }
 
 impl ScheduledFrame for ClientFrame {
@@ -91,6 +96,14 @@ impl ScheduledFrame for ClientFrame {
 
     fn get_closed_stream(&self) -> Option<FrameId> {
         if let Self::Unsubscribe { id } = *self { Some(FrameId(id)) } else { None }
+    }
+
+    /// A write without `elapsed_ms` has a timeout of its own that answers in time.
+    fn add_wait(content: &[u8], wait: Duration) -> Option<Bytes> {
+        let mut frame: Self = codec::decode(content).ok()?;
+        let Self::Request { elapsed_ms: elapsed_ms @ 1.., .. } = &mut frame else { return None };
+        *elapsed_ms = elapsed_ms.saturating_add(wait.as_millis().try_into().unwrap_or(u16::MAX));
+        Some(codec::encode(&frame))
     }
 
     fn get_link_frame(&self) -> Option<&LinkFrame> {

@@ -117,7 +117,7 @@ impl Sender {
         let fragment_bytes = self.get_fragment_bytes();
         while self.count_free_bytes() > 0
             && let Some(backlog) = &mut self.backlog
-            && let Some(fragment) = backlog.pop_fragment(fragment_bytes, now)
+            && let Some(fragment) = backlog.pop_fragment::<S>(fragment_bytes, now)
         {
             self.append_link_frame::<S>(fragment, output);
             self.fragment_end = self.sent_bytes;

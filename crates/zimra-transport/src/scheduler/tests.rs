@@ -203,3 +203,23 @@ fn unfinished_frames_of_a_terminal_are_bounded() {
     });
     assert_eq!(accepted_count, Some(64));
 }
+
+#[test]
+fn write_that_has_waited_for_the_window_carries_that_time() {
+    let mut ends = Ends::new(RELEASE);
+    ends.send_up(&create_request(
+        create_id(1, TrafficClass::Write),
+        vec![0; 2 * MIN_WINDOW_BYTES - 100],
+    ));
+    let id = create_id(2, TrafficClass::Write);
+    let ClientFrame::Request { request, .. } = create_request(id, Vec::new()) else { panic!() };
+    ends.send_up(&ClientFrame::Request { id: id.0, request, elapsed_ms: 100 });
+    ends.now = ends.now + Duration::from_millis(700);
+    let frames = std::iter::from_fn(|| (!ends.is_idle()).then(|| ends.deliver_frames().0));
+    let elapsed_times = frames.flatten().filter_map(|frame| match frame {
+        ClientFrame::Request { elapsed_ms, .. } => Some(elapsed_ms),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(elapsed_times), [0, 900]);
+    assert_eq!(ends.terminal.count_queued_bytes(), 0);
+}
