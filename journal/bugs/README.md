@@ -375,6 +375,8 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 
 ## Overload and time limits
 
+- [A starved owner's return refuses requests](owners-return-refuses-requests.md)
+- [The link's scheduler made writes late, and failed downloads at handoffs](link-scheduler-regressions.md)
 - [An answer left too late for queues that had grown](answer-queued-past-its-limit.md)
 - [A write's deadline did not allow for long turns](answer-waited-for-long-turns.md)
 - [Further passes of a turn lowered its measured lag](passes-lowered-the-lag.md)

@@ -12,8 +12,8 @@ use crate::dispatcher::{Context, Network, ReplySender};
 
 /// Any refusal has arrived by this age of an attempt, so its response is waiting for the link.
 const MAX_REFUSAL_DELAY: Duration = Client::DEFAULT_WRITE_TIMEOUT.saturating_add(MAX_LINK_DELAY);
-/// After this many attempts, waiting for the link earns the time for no further one.
-const MAX_TRANSMISSION_COUNT: u32 = 4;
+/// After this many retry signals, waiting for the link earns the time for no further attempt. A handoff causes none.
+const MAX_SIGNAL_COUNT: u32 = 3;
 
 impl<R: ReplySender> PendingRequest<R> {
     fn list_sent_attempts(&self) -> impl Iterator<Item = &Attempt> {
@@ -60,7 +60,7 @@ impl<R: ReplySender> PendingRequest<R> {
             || self.get_transfer_state(attempt, context) == TransferState::Downloading;
         // Otherwise the next refusal may still come, and must not earn the time for another attempt.
         let may_retry = (is_transferring || self.trace.signal_count == 0)
-            && self.transmission_count < MAX_TRANSMISSION_COUNT;
+            && self.trace.signal_count < MAX_SIGNAL_COUNT;
         let extension = if may_retry { self.timeout } else { HEDGE_POLL_INTERVAL };
         self.deadline = self.deadline.max(now + extension);
     }

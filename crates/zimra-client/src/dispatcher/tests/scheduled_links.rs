@@ -287,3 +287,17 @@ fn fast_link_is_measured_within_a_few_round_trips() {
     });
     assert!(durations_ms[0] <= 200 && durations_ms[1] <= 70, "{durations_ms:?}");
 }
+
+#[test]
+fn downloads_that_wait_for_the_link_outlast_several_connections() {
+    let harness = &mut LinkHarness::start(64, 64);
+    let replies =
+        Vec::from_iter((0..24).map(|_| harness.submit_request(create_download(0, 16_000))));
+    for _ in 0..10 {
+        harness.run_for(10_000);
+        harness.drop_connections();
+    }
+    for (index, mut reply) in replies.into_iter().enumerate() {
+        assert_eq!(reply.try_recv().unwrap().0.err(), None, "download {index}");
+    }
+}

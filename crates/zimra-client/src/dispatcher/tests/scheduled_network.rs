@@ -310,6 +310,14 @@ impl LinkHarness {
         self.dispatcher.context.router.get_primary()
     }
 
+    /// Ends all connections, as the satellites do that set.
+    pub(super) fn drop_connections(&mut self) {
+        for satellite in Vec::from_iter(self.get_network().connections.keys().copied()) {
+            self.get_network().close_connection(satellite);
+            self.dispatcher.handle_disconnected(satellite);
+        }
+    }
+
     pub(super) fn get_statistics(&self) -> Statistics {
         self.status.get_statistics()
     }
