@@ -71,6 +71,9 @@ A chat's first load has 99 KB and the feed's 96.
 Edits, reactions, likes, profiles and settings had five retry loops, and other writes had none. They are now entries with a `method`. The id in the path
 is the target, so Leave follows the messages before it, and Block the follow. Screens show the server's state with the unsent changes on top, and keep no copy of either.
 
+One rule, `isBlocked`, orders writes across targets: a change of who sees a write keeps its order with that write. It covers [members](bugs/web-member-change-overtook-a-file.md) and
+[read positions](bugs/web-read-position-overtook-its-setting.md). Other changes do not wait for an upload, because later texts would wait with them.
+
 | Option | Verdict |
 |---|---|
 | Merging unsent changes of one field | Rejected. An attempt without a reply can be stored after its successor. |

@@ -517,6 +517,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A late reply returned a deleted post to its feed](web-late-check-showed-deleted-post.md)
 - [Side effects of showing only the posts of the latest load](web-lists-show-only-loaded-posts.md)
 - [`lists.test.js` failed once on a loaded machine](web-lists-test-failed-under-load.md)
+- [Add and Leave overtook a message with a file](web-member-change-overtook-a-file.md)
 - [Loads of names delayed sends](web-name-loads-delayed-sends.md)
 - [No Sign out during an outage or a suspension](web-no-sign-out-during-outage.md)
 - [Notifications kept deleted posts, and lost their position](web-notifications-were-stale.md)
@@ -530,6 +531,7 @@ Each entry gives a bug's symptom, its cause and its fix. Those that remain are [
 - [A queued send marked unseen messages as read](web-queued-send-hid-unread-messages.md)
 - [A chat opened empty after 50 reactions](web-reactions-left-a-chat-empty.md)
 - [Queued messages waited for the peer's cell](web-read-position-delayed-sends.md)
+- [A read position overtook the end of its sharing](web-read-position-overtook-its-setting.md)
 - [After a reconnect, the outbox occupied all connections](web-reconnect-occupied-all-connections.md)
 - [An account had neither a recovery code nor a reminder](web-recovery-code-reminder-was-lost.md)
 - [After a recovery, a page kept lost messages and polled without end](web-recovery-left-page-polling.md)

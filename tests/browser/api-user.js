@@ -28,10 +28,10 @@ export class ApiUser {
   async callApi(method, path, body) {
     const key = randomUUID();
     let response, text;
-    await waitUntil(`${method} ${path} gets no 503`, async () => {
+    await waitUntil(`${method} ${path} is not shed`, async () => {
       response = await this.sendRequest(method, path, body, key);
       text = await response.text();
-      return response.status !== 503;
+      return response.status !== 503 || JSON.parse(text).code !== "overloaded";
     });
     assert.ok(response.ok, `${method} ${path} returned ${text}`);
     return text && JSON.parse(text);

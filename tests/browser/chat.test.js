@@ -44,6 +44,9 @@ test("chat", async (suite) => {
         "the setting is saved",
         async () => !(await rafi.callApi("GET", "/accounts/me/settings")).share_read_position,
       );
+      await peerPage
+        .locator(".switch:has-text('Show others') input:enabled:not(:checked)")
+        .waitFor();
       await submitText(page, "second");
       await peerPage.evaluate(`location.hash = "#/chat/${chatId}"`);
       await waitUntil("it is read", async () => (await getRow(rafi)).read_sequence === 2);

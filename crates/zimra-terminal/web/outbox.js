@@ -214,7 +214,7 @@ function getTarget({method, path, body, files}) {
 	return `${path.split("/")[2] ?? path}/${body?.reply_to}/${!method && !!files?.length}`;
 }
 
-/** @param {OutboxEntry} entry A post has none. */
+/** @param {{path: string}} entry A post has none. */
 export function getConversationId({path}) {
 	return path.split("/")[2];
 }
@@ -222,6 +222,32 @@ export function getConversationId({path}) {
 /** @param {string} target */
 function findUnsentEntry(target) {
 	return listWrites().find(entry => !entry.refusal && getTarget(entry) === target);
+}
+
+/**
+ * The order across targets: a change of who sees a write keeps its order with that write. So a change
+ * of members and the other writes of its conversation never overtake each other, and no position
+ * overtakes the end of its sharing.
+ * @param {{path: string, key?: string}} write Without `key`, it follows all entries.
+ */
+export function isBlocked(write) {
+	for (const it of listWrites()) {
+		if (it.key === write.key) break;
+		const isDependency =
+			write.path === "/positions"
+				? Object(it.body).share_read_position === false
+				: getConversationId(it) === getConversationId(write) &&
+					(it.path + write.path).includes("/members/");
+		if (isDependency && !it.refusal) return true;
+	}
+	return false;
+}
+
+export function waitForOutboxChange() {
+	const controller = new AbortController();
+	return new Promise(resolve => outboxChanged.addListener(resolve, controller.signal)).then(() =>
+		controller.abort(),
+	);
 }
 
 /**
@@ -235,7 +261,10 @@ async function flushTarget(write, rank = 0, isNew = false) {
 	const sendEntry = () => sendNextEntry(target).finally(() => (isNew = false));
 	const sendInTurn = () => (isNew ? sendEntry() : enqueueSend(sendEntry));
 	try {
-		while (findUnsentEntry(target)) await retryCall(sendEntry, undefined, rank, sendInTurn);
+		for (let entry; (entry = findUnsentEntry(target));) {
+			if (isBlocked(entry)) await waitForOutboxChange();
+			else await retryCall(sendEntry, undefined, rank, sendInTurn);
+		}
 	} finally {
 		flushingTargets.delete(target);
 	}
@@ -244,7 +273,7 @@ async function flushTarget(write, rank = 0, isNew = false) {
 /** @param {string} target */
 async function sendNextEntry(target) {
 	const entry = findUnsentEntry(target);
-	if (!entry) return;
+	if (!entry || isBlocked(entry)) return;
 	const {key, method, body, nextKey} = entry;
 	sessionSignal.throwIfAborted();
 	try {

@@ -2,6 +2,7 @@
 
 import {callApi, retryCall} from "./api.js";
 import {conversations, inboxChanged} from "./inbox.js";
+import {isBlocked, waitForOutboxChange} from "./outbox.js";
 import {isOwnAccount, sessionSignal} from "./session.js";
 
 const BATCH_INTERVAL_MS = 2000;
@@ -70,8 +71,12 @@ async function sendBatches() {
  * @param {PositionUpdate[]} items
  */
 async function sendItems(items) {
+	const path = "/positions";
+	// A blocked attempt must not wait, because it can hold the lock of the retry queue.
+	const sendBatch = async () =>
+		!isBlocked({path}) && callApi("PUT", path, {items}).then(() => true);
 	try {
-		await retryCall(() => callApi("PUT", "/positions", {items}));
+		while (!(await retryCall(sendBatch))) if (isBlocked({path})) await waitForOutboxChange();
 	} catch (/** @type {any} */ error) {
 		if (!["not_found", "invalid_request"].includes(error.code)) throw error;
 		if (items.length > 1) for (const item of items) await sendItems([item]);
