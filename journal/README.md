@@ -82,6 +82,7 @@ version of its time, and [the manual](../README.md#documentation) describes toda
 - [Inboxes and event streams](inbox-and-events.md)
 - [Conversation lists without calls](conversation-previews.md)
 - [A terminal's link has one scheduler](link-scheduler.md)
+- [The link's first window makes writes late in a mass reconnect](first-window-of-the-link.md)
 - [An event stream stopped at 4.5 MB a second](stream-flow-control.md)
 - [Edits, reactions and shared positions](edits-reactions-and-positions.md)
 - [Web Push](web-push.md)
