@@ -43,8 +43,8 @@ The testers' scripts, one run each, with a debug build on 8 cores at a load aver
 | limit-5 | 151 of 151 sends; the median was 122 ms, and 21 ms without the lists. 10% of the lists got 429. |
 | feed-2 | 44 of 44 feed loads |
 | limit-1, 4 and 11, chat-1 and 7 | Still pass |
-| limit-2 | 19 of 169 reads failed before [the second flow](bugs/reaction-amplified-every-page.md). It has not run since. |
-| limit-6 and 9 | No result: their setup did not finish in 8 minutes. |
+| limit-2 | 19 of 169 reads failed before [the second flow](bugs/reaction-amplified-every-page.md). It passed once afterwards, on 7ad37d37. |
+| limit-6 and 9 | Each passed once on 7ad37d37, on a quiet machine. Under load, their setup did not finish in 8 minutes. |
 
 ## Not covered
 
